@@ -43,6 +43,8 @@ struct Advert {
 
   /// The first of those: it is not archiving because its archive's disk has failed, and not just its link.
   [[nodiscard]] bool archive_failed() const { return !later.empty() && later[0] == 1; }
+  /// See `CablePeers::side`.
+  [[nodiscard]] std::uint8_t side() const { return later.size() < 2 ? 0 : later[1]; }
   /// Each hop's share of the time that a wave of reports may take.
   [[nodiscard]] Nanos turn() const { return 15 * kSecond / std::max<int>(depth, 11); }
 };

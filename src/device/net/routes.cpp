@@ -46,9 +46,12 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert, bool is_sought
   fresh.paid_at = std::max(context_.now, replaced != nullptr ? replaced->paid_at : Uptime{}) + kCostOfRound;
   if (fresh.paid_at - context_.now > kRoundCredit) return nullptr;
   if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
+    const Route* across = across_the_cut();
+    const auto stays = [&](const Route& route) { return route.advert.gateway == kept || &route == across; };
     replaced = &*std::max_element(routes_.begin(), routes_.end(), [&](const Route& a, const Route& b) {
-      return b.advert.gateway != kept && (a.advert.gateway == kept || is_better(a, b));
+      return !stays(b) && (stays(a) || is_better(a, b));
     });
+    is_sought = is_sought || (across == nullptr && advert.archiving && advert.side() != best().advert.side());
     if (!is_sought && !is_better(fresh, *replaced)) return nullptr;
   }
   const std::optional<PublicKey> key = signer_of(advert, context_);
@@ -119,8 +122,8 @@ void Routes::run() {
     if (!is_due && !route.withheld) continue;
     const auto better = std::count_if(routes_.begin(), routes_.end(),
                                       [&](const Route& other) { return is_better(other, route); });
-    route.withheld =
-        static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0 && !route.retracts;
+    route.withheld = static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0 &&
+                     !route.retracts && &route != across_the_cut();
     // Nearer gateways have been lost, and those further out must not wait for this one's next round.
     if (!is_due && !route.withheld && context_.now - route.heard < kOverdueAfter) pass_on(route);
     if (!is_due || route.withheld) continue;
@@ -145,6 +148,20 @@ bool Routes::is_better(const Route& a, const Route& b) const {
                       route.advert.hops, route.advert.gateway);
   };
   return rank(a) < rank(b);
+}
+
+const Route& Routes::best() const {
+  return *std::ranges::min_element(routes_, [&](const Route& a, const Route& b) { return is_better(a, b); });
+}
+
+const Route* Routes::across_the_cut() const {
+  const Route* found = nullptr;
+  for (const Route& route : routes_) {
+    if (route.advert.archiving && !route.stale && context_.now - route.heard < kOverdueAfter &&
+        route.advert.side() != best().advert.side() && (found == nullptr || is_better(route, *found)))
+      found = &route;
+  }
+  return found;
 }
 
 const Route* Routes::find(DeviceId gateway) const {

@@ -73,6 +73,9 @@ class Routes {
   [[nodiscard]] const Route* find(DeviceId gateway) const;
   /// The best first. The pointers last until the next call that is not const.
   [[nodiscard]] std::vector<const Route*> ranked() const;
+  /// The best way to a gateway that has no cable to the best of all. It is passed on too. Null if there is
+  /// none.
+  [[nodiscard]] const Route* across_the_cut() const;
   /// The next relay towards a gateway, other than those in `not_to`. Given their `nearness`, it is the
   /// furthest of those that are equally good.
   [[nodiscard]] std::optional<Step> step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to,
@@ -85,6 +88,8 @@ class Routes {
 
  private:
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
+  /// There must be some route.
+  [[nodiscard]] const Route& best() const;
   Route* begin_round(DeviceId sender, const Advert& advert, bool is_sought, bool is_stale);
   void pass_on(Route& route);
   void correct(Route& route);

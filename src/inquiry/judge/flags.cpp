@@ -222,8 +222,15 @@ bool FlagBook::may_meet(const FlagSpell& spell, const Occasion& occasion) const 
 std::vector<const FlagSpell*> FlagBook::against(DeviceId accused, const Occasion& occasion) const {
   std::vector<const FlagSpell*> spells;
   if (!ever_accused(accused)) return spells;
+  // Of two devices that had one number, an accuser means the one that it heard.
+  const std::set<DeviceId> its_hearers =
+      occasion.boot && !excerpted_ && holders_of(accused, *roster_).size() > 1
+          ? hearers({accused, *occasion.boot})
+          : std::set<DeviceId>();
   for (const FlagSpell& spell : spells_.at(accused)) {
-    if (may_meet(spell, occasion)) spells.push_back(&spell);
+    const bool means_its_twin =
+        !its_hearers.empty() && !spell.heard.empty() && !its_hearers.contains(spell.accuser);
+    if (!means_its_twin && may_meet(spell, occasion)) spells.push_back(&spell);
   }
   return spells;
 }

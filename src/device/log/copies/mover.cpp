@@ -14,6 +14,8 @@ constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLookForAWayEvery = 3 * kSecond;
 /// Neighbours repeat their adverts for a device that has started.
 constexpr Nanos kGatewaysAreHeardIn = 12 * kSecond;
+/// Gateways notice a cut in their cable, and say so in their next round.
+constexpr Nanos kCutsAreHeardIn = kHealthPeriod * 3 / 2;
 constexpr Nanos kLongestRest = 600 * kSecond;
 /// A liar can make up any number of logs, so a turn looks at only about this many of one issuer's.
 constexpr std::ptrdiff_t kLogsOfAnIssuerPerTurn = 16;
@@ -181,6 +183,10 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
     RangeSet taken = state.urgent & state.archived();
     if (!taken.empty() && context_.now - birth_of(log, taken.end() - 1) < kGoneAfter)
       taken = taken - at_one_gateway(state);
+    // Both that have it may just have lost their cable to the rest.
+    while (context_.has_many_gateways() && is_current(log) && !taken.empty() &&
+           context_.now - birth_of(log, taken.end() - 1) < kCutsAreHeardIn)
+      taken.remove({taken.end() - 1, taken.end()});
     if (archives_.lacking(state, taken).empty()) store_.end_urgency(log, taken);
   }
   const LogStanding stands = standing_of(log);
@@ -221,7 +227,12 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   if (rule.priority != Priority::alarms)
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
   places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
-  if (rule.to == To::each_gateway) return places;
+  if (const LogState& state = store_.state(log); rule.to == To::each_gateway) {
+    // Those that only wait for news of another gateway must not stand before another log's.
+    const bool only_wait = archives_.lifeline() == nullptr && (places - state.archived()).empty() &&
+                           archives_.lacking(state, places).empty();
+    return only_wait ? RangeSet() : places;
+  }
   // An heir first learns whether the archives have its entries, as they mostly do.
   if (!upload)
     return own || !around.gateway_flows || watch_.takes_at(log, false).is_set() ? places : RangeSet();

@@ -149,6 +149,14 @@ std::vector<DeviceId> CablePeers::in_touch() const {
   return devices;
 }
 
+std::uint8_t CablePeers::side() const {
+  const std::vector<DeviceId> others = in_touch();
+  // Alarms go to two gateways in any case, and one that has just started has yet to meet the rest.
+  if (peers_.size() < 2 || context_.now.ns < 2 * kFreshFor || 2 * others.size() >= peers_.size()) return 0;
+  const DeviceId lowest = others.empty() ? context_.self() : std::min(others[0], context_.self());
+  return static_cast<std::uint8_t>(1 + std::distance(peers_.begin(), peers_.lower_bound(lowest)) % 255);
+}
+
 std::vector<DeviceId> CablePeers::able() const {
   std::vector<DeviceId> devices = in_touch();
   std::erase_if(devices, [&](DeviceId device) { return !peers_.at(device).archiving; });

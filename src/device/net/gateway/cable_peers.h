@@ -45,6 +45,8 @@ class CablePeers {
   std::optional<Heard> hear(ByteView bytes);
 
   [[nodiscard]] std::vector<DeviceId> in_touch() const;
+  /// Names its side of a cut in the cable: 0 while it is in touch with most gateways.
+  [[nodiscard]] std::uint8_t side() const;
   /// True once after that gateway has been heard in a new start.
   bool take_restart(DeviceId peer) { return std::exchange(peers_.at(peer).restarted, false); }
   /// Those in touch that are archiving.
