@@ -34,6 +34,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Some devices are alive, but their reports do not arrive. Stamp less, or add a gateway"}
+      - alert: MeshtimeDevicesUnseen
+        expr: min by (kind) (meshtime_mine_finding{kind="unseen"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No gateway that is scraped sees the whole mine, so a dead device may raise no alert"}
+      - alert: MeshtimeRosterForked
+        expr: max by (kind) (meshtime_mine_finding{kind="forked_roster"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The roster has two histories, so no blast gets a GO. Run `meshtime roster merge`"}
       - alert: MeshtimeNoFeed
         expr: min by (kind) (meshtime_mine_finding{kind="no_feed"}) == 1
         for: 5m

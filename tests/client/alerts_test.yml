@@ -46,12 +46,17 @@ tests:
       - {series: 'meshtime_mine_archiving{instance="a"}', values: 1x10}
       - {series: 'meshtime_mine_finding{instance="a", kind="archive_failing"}', values: 0 1x9}
       - {series: 'meshtime_mine_finding{instance="a", kind="no_spare_voter"}', values: 0 1x9}
+      - {series: 'meshtime_mine_finding{instance="a", kind="unseen"}', values: 0 1x9}
+      - {series: 'meshtime_mine_finding{instance="a", kind="forked_roster"}', values: 0 1x9}
+      - {series: 'meshtime_mine_finding{instance="b", kind="forked_roster"}', values: 0x10}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="MeshtimeArchiveFailing"}', value: 1}
           - {labels: '{alertname="MeshtimeFewVoters"}', value: 1}
+          - {labels: '{alertname="MeshtimeDevicesUnseen"}', value: 1}
+          - {labels: '{alertname="MeshtimeRosterForked"}', value: 1}
   # An alarm fires at once and only once, however many gateways show it.
   - interval: 1m
     input_series:
