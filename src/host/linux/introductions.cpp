@@ -21,14 +21,13 @@ Writer start(Kind kind, std::uint32_t version) {
 }
 
 std::uint32_t known_from(const Roster& roster, DeviceId self) {
-  PublicKey key{};
-  for (const KeyTerm& term : roster.keys(self)) key = term.ended ? key : term.key;
-  if (!is_live(roster, self, key)) return 0;
+  const std::vector<KeyTerm> keys = roster.keys(self);
+  if (keys.empty() || keys[0].ended) return 0;
   std::uint32_t low = roster_format::kFirstVersion;
   for (std::uint32_t high = roster.version(); low < high;) {
     const std::uint32_t middle = low + (high - low) / 2;
     const RosterPtr then = roster.at_version(middle);
-    if (then->entry(self).value_or(RosterEntry{}).gateway && is_live(*then, self, key)) {
+    if (then->entry(self).value_or(RosterEntry{}).gateway && is_live(*then, self, keys[0].key)) {
       high = middle;
     } else {
       low = middle + 1;

@@ -1,6 +1,6 @@
 """A device that reported straight to gateway 0 dies. A faulty gateway says by cable that it now reports there.
 
-All its neighbours have lost it, so gateway 0 must find fault with it. With CONTROL=1 the faulty gateway tells of nobody.
+All its neighbours have lost it, so gateway 0 must find fault with it. With CONTROL=1 nobody lies.
 """
 
 import threading
@@ -26,14 +26,13 @@ def case(folder: Path) -> None:
 
     until(lambda: shown()["status"] == "synchronized", "its report")
     time.sleep(45)  # Its neighbours name it in theirs.
-    group = bytes.fromhex(str(shown()["group"]))
     mine.stop(DEAD)
     cable = Cable(mine, 5, [0])
 
     def lie() -> None:
         while not CONTROL:
-            cable.send(0, 0, varint(DEAD) + b"\0\0" + bytes([entry.log[1] % 256, 0, 0, 0, 1, 2, 0, 20, 20, 0, 0])
-                       + group + varint(160) + varint(1) + entry.terms[11][:4] + b"\0")
+            cable.send(0, 0, varint(DEAD) + b"\0\0" + bytes([entry.log[1] % 256, 0, 0, 0, 1, 2, 0, 20, 255, 0, 0])
+                       + bytes(16) + varint(160) + varint(1) + entry.terms[11][:4] + b"\0")
             time.sleep(0.5)
 
     threading.Thread(target=lie, daemon=True).start()

@@ -107,6 +107,7 @@ std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std
     table.add(context_.self(), health, context_.now);
     if (health.status == Status::synchronized) date_rounds(date(), health);
     greet_peers();
+    if (peers.archiving && peers.side() != side_) hurry_round();
     peers.tell_all(table.take_news());
   }
   return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;
@@ -131,6 +132,8 @@ Advert Gateway::begin_round(Nanos date, const Health& own) {
                 .edition = peers.joint_edition()};
   if (peers.archiving) advert.missing = missing_.next_round(advert.edition);
   if (!peers.archiving && archive_faulty) advert.later = {1};
+  side_ = peers.archiving ? peers.side() : 0;
+  if (side_ != 0) advert.later = {0, side_};
   // The chain's start comes from a signature that is never shown, so nobody else can work it out.
   Writer secret;
   secret.raw(bytes_of("meshtime hop chain"));
