@@ -228,10 +228,9 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
   places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
   if (const LogState& state = store_.state(log); rule.to == To::each_gateway) {
-    // Those that only wait for news of another gateway must not stand before another log's.
-    const bool only_wait = archives_.lifeline() == nullptr && (places - state.archived()).empty() &&
-                           archives_.lacking(state, places).empty();
-    return only_wait ? RangeSet() : places;
+    // Those that only wait for news of a cut must not stand before others.
+    const RangeSet twice = places & held_twice(state.copies, Copy::Kind::archive);
+    return !twice.empty() && archives_.lacking(state, twice).empty() ? places - twice : places;
   }
   // An heir first learns whether the archives have its entries, as they mostly do.
   if (!upload)

@@ -47,8 +47,8 @@ std::vector<const Copy*> Safety::far_copies(const Place& place) const {
 
 Seq Safety::first_owed(const LogId& log) const {
   const LogState& state = store_.state(log);
-  const RangeSet owed =
-      exposed(log) | state.unwritten | (context_.has_gateways() ? state.urgent : RangeSet());
+  const RangeSet alarms = state.urgent - held_twice(state.copies, Copy::Kind::archive);
+  const RangeSet owed = exposed(log) | state.unwritten | (context_.has_gateways() ? alarms : RangeSet());
   return owed.empty() ? state.end : owed.first();
 }
 

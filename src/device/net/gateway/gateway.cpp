@@ -107,7 +107,11 @@ std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std
     table.add(context_.self(), health, context_.now);
     if (health.status == Status::synchronized) date_rounds(date(), health);
     greet_peers();
-    if (peers.archiving && peers.side() != side_) hurry_round();
+    // Alarms wait for this news. Relays allow a gateway one such extra round now and then.
+    if (peers.archiving && peers.side() != side_ && context_.now >= may_tell_side_at_) {
+      may_tell_side_at_ = context_.now + 3 * kHealthPeriod;
+      round_at_ = context_.now;
+    }
     peers.tell_all(table.take_news());
   }
   return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;

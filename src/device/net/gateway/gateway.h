@@ -54,6 +54,7 @@ class Gateway {
   Uptime cloned_until_;
   Uptime round_at_;
   Uptime share_at_;
+  Uptime may_tell_side_at_;
   std::uint8_t side_ = 0;  ///< As its last advert said.
 };
 
