@@ -4,6 +4,8 @@
 #include "device/evidence/part.h"
 #include "device/evidence/v1/timeline.h"
 
+#include "common/base/sorting.h"
+
 namespace meshtime::v1 {
 namespace {
 
@@ -20,7 +22,7 @@ std::optional<std::size_t> typical_ruler(const RulerBounds& rulers) {
     if (const auto& ruler = rulers[r]) widths.emplace_back(ruler->width(), r);
   }
   if (widths.empty()) return std::nullopt;
-  std::sort(widths.begin(), widths.end());
+  sort_all(widths);
   return widths[widths.size() / 2].second;
 }
 
