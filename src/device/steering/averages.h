@@ -12,14 +12,14 @@ namespace meshtime {
 /// Sorts the values, of which there must be at least one.
 template <class T>
 T median(std::span<T> values) {
-  sort_all(values);
+  stable_sort_all(values);
   const T low = values[(values.size() - 1) / 2];
   return low + (values[values.size() / 2] - low) / 2;
 }
 
 /// Sorts the values, drops `trim` from each end, and averages the rest. There must be more than 2 * `trim`.
 inline double trimmed_mean(std::span<double> values, std::size_t trim) {
-  sort_all(values);
+  stable_sort_all(values);
   const std::span<double> kept = values.subspan(trim, values.size() - 2 * trim);
   return std::accumulate(kept.begin(), kept.end(), 0.0) / static_cast<double>(kept.size());
 }
