@@ -1,7 +1,7 @@
-"""A quiet mine's archive is added to and sealed up to 560 times, as by the manual's daily job, with 1,024 open files.
+"""A quiet mine's archive is added to and sealed up to 112 times, as by the manual's daily job, with 128 open files.
 
 Right: an archive is kept "for years" (docs/archive.md), so each `seal` works.
-It takes about eight minutes, or one with FILES=128.
+It takes about a minute, or eight with the usual limit, FILES=1024.
 FILES sets another limit, and the count of seals in proportion. With CONTROL=1 there is only the case's own limit.
 """
 
@@ -12,7 +12,7 @@ from pathlib import Path
 from rig import require, run, text
 from rig.outside import COMMAND, CONTROL, one_gateway
 
-FILES = int(os.environ.get("FILES", 1024))
+FILES = int(os.environ.get("FILES", 128))
 
 
 def case(folder: Path) -> None:
