@@ -72,7 +72,7 @@ std::uint64_t left_out(const archive::Snapshot& files, RangeSet counts) {
 }  // namespace
 
 Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads,
-                 const inquiry::CoverBook& covers) {
+                 const inquiry::CoverBook& covers, Entries wanted) {
   const std::vector<archive::Arrival> arrivals = archive.snapshot()->arrivals_after(after);
   std::map<DeviceId, std::vector<std::size_t>> by_device;
   for (std::size_t each = 0; each < arrivals.size(); ++each) {
@@ -88,6 +88,7 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
     FirstFiles files(*archive.snapshot(), arrivals[0].cursor.count, shares[job].first);
     for (const std::size_t each : shares[job].second) {
       const auto entry = volume.entry_of(arrivals[each]);
+      if (entry && wanted == Entries::with_keys && keyed_stamps(*entry).empty()) continue;
       if (entry && files.counts_elsewhere(*entry) && arrivals[each].key == entry_key(entry->log, entry->seq))
         continue;
       entry ? void(entries[each] = stamps_of(*entry, verifier, *archive.roster(), covers))
@@ -95,7 +96,7 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
     }
   });
 
-  Batch batch{.end = after, .skipped = unreadable};
+  Batch batch{.start = after, .end = after, .skipped = unreadable};
   RangeSet passed;
   for (std::size_t each = 0; each < arrivals.size(); ++each) {
     const auto& [cursor, key] = arrivals[each];

@@ -20,12 +20,15 @@ struct Arrived {
 
 struct Batch {
   std::vector<Arrived> stamps;
+  archive::Cursor start;
   archive::Cursor end;        ///< The same as its start only at the archive's end.
   std::uint64_t skipped = 0;  ///< Items that are retired, lost or unreadable.
 };
 
+enum class Entries : std::uint8_t { all, with_keys };
+
 /// Some thousands at most. Throws archive::UnknownCursor.
 Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads,
-                 const inquiry::CoverBook& covers);
+                 const inquiry::CoverBook& covers, Entries wanted = Entries::all);
 
 }  // namespace meshtime::stream

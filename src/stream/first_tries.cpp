@@ -15,8 +15,9 @@ namespace fs = std::filesystem;
 constexpr const char* kLockFile = "tries.lock";
 /// Whoever keeps the lock for longer may be paused.
 constexpr std::chrono::seconds kPatience(1);
-/// So that a keyed alarm never waits for more items than these to be read again.
-constexpr std::uint64_t kMostUnnoted = 10'000;
+/// Whichever consumer passes a multiple of this count moves the index on, so that a keyed alarm waits for few
+/// items to be read again.
+constexpr std::uint64_t kNoteEvery = 1024;
 
 std::string text_at(Database& index, const Bytes& key) {
   std::vector<Bytes> damaged;
@@ -107,9 +108,10 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
     return firsts;
   };
   const inquiry::CoverBook covers(archive_);
-  while (done.count < unkeyed_from_.count) {
-    if (!has_keys(batch)) throw std::runtime_error("nothing needs the index yet");
-    const Batch missed = read_batch(archive_, done, threads_, covers);
+  for (bool is_first = true; done.count < unkeyed_from_.count; is_first = false) {
+    if (!is_first && !has_keys(batch) && unkeyed_from_.count - done.count > kNoteEvery)
+      throw std::runtime_error("nothing needs the rest of the index yet");
+    const Batch missed = read_batch(archive_, done, threads_, covers, Entries::with_keys);
     if (missed.end == done) break;
     advance(missed);
   }
@@ -118,7 +120,8 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
 
 std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& folder) {
   const fs::path file = folder / kTriesFile;
-  const Descriptor alone = archive::lock_within(folder / kLockFile, kPatience);
+  const Descriptor alone =
+      archive::lock_within(folder / kLockFile, has_keys(batch) ? kPatience : std::chrono::seconds());
   if (!alone) throw archive::Busy("another consumer keeps the index of tries locked");
   try {
     return take(batch, Database(file, Database::Access::device));
@@ -130,13 +133,11 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& 
 }
 
 std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
-  if (!has_keys(batch) && batch.end.count < std::max(unkeyed_from_.count, failed_at_) + kMostUnnoted)
-    return {};
+  if (!has_keys(batch) && batch.start.count / kNoteEvery == batch.end.count / kNoteEvery) return {};
   std::map<StampId, StampId> firsts;
   try {
     firsts = take(batch, own_folder_.empty() ? archive_.path() : own_folder_);
   } catch (const std::runtime_error&) {
-    failed_at_ = batch.end.count;
     if (!has_keys(batch)) return {};
     // A cleaner may have removed the last.
     std::string name = fs::temp_directory_path() / "meshtime-events-XXXXXX";

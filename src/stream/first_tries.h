@@ -30,7 +30,6 @@ class FirstTries {
   const inquiry::Archive& archive_;
   std::size_t threads_;
   archive::Cursor unkeyed_from_;  ///< No stamp that it has taken since then has a key.
-  std::uint64_t failed_at_ = 0;
   std::filesystem::path own_folder_;
 };
 

@@ -12,11 +12,11 @@ Each shared a lock or a turn that had no limit.
 
 ## Fix
 
-A consumer waits a second for the index of tries, and then makes its own. That index is moved on every 10,000 items. A gateway reads about 2,048 places in a turn, and keeps half of its queue from readers. A mirror reads back on another thread than its news.
+A consumer waits a second for the index of tries, and then makes its own. Whichever consumer passes a multiple of 1,024 items moves that index on, and only keyed entries are verified for it. A first fix counted 10,000 items from each consumer's own start, so one that was restarted or run now and then never moved it. A gateway reads about 2,048 places in a turn, and keeps half of its queue from readers. A mirror reads back on another thread than its news.
 
 ## Test
 
-`tests/bugs/clients/paused_consumer_holds_up_alarms.py`, `tests/bugs/clients/keyed_alarm_waits_for_the_whole_archive.py`, `tests/bugs/guards/one_burst_of_questions_stops_all_alarms.py`.
+`tests/bugs/clients/paused_consumer_holds_up_alarms.py`, `tests/bugs/clients/keyed_alarm_waits_for_the_whole_archive.py`, `tests/bugs/clients/polling_consumer_waits_for_the_whole_archive.py`, `tests/bugs/guards/one_burst_of_questions_stops_all_alarms.py`.
 
 ## Cost
 
