@@ -26,6 +26,17 @@ void add_entries_in(const Row& arrivals, Places& places) {
   }
 }
 
+/// Absent if the row is missing or damaged.
+template <class Open>
+std::optional<Bytes> value_in(const Open& open, const Bytes& key) try {
+  std::vector<Bytes> damaged;
+  std::vector<Row> rows = open().read({key, key_after(key)}, damaged);
+  return rows.empty() ? std::nullopt : std::optional(std::move(rows[0].value));
+} catch (const DatabaseError& error) {
+  if (!error.damage) throw;
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<SegmentName> SegmentName::parse(const std::string& stem) {
@@ -101,14 +112,21 @@ Segment::Segment(const fs::path& folder, SegmentName name, OnDamage on_damage, c
   if (health_.bad_list || health_.damaged) check();
 }
 
-std::optional<Bytes> Segment::read_list(std::optional<DeviceId> device) const try {
-  std::vector<Bytes> damaged;
+std::optional<Bytes> Segment::read_list(std::optional<DeviceId> device) const {
   const Bytes key = listing_key(device);
-  std::vector<Row> rows = list_ ? list_->read({key, key_after(key)}, damaged) : std::vector<Row>();
-  return rows.empty() ? std::nullopt : std::optional(std::move(rows[0].value));
-} catch (const DatabaseError& error) {
-  if (!error.damage) throw;
+  if (auto value = list_ ? value_in([&]() -> Database& { return *list_; }, key) : std::nullopt) return value;
+  // Nothing could make a retired one's list again, so it has two.
+  for (const char* ending : {kListEnding, kRetiredEnding}) {
+    if (!is_retired() || !fs::is_regular_file(file(ending))) continue;
+    if (auto value = value_in([&] { return Database(file(ending), Database::Access::read); }, key))
+      return value;
+  }
   return std::nullopt;
+}
+
+void Segment::close_list() const {
+  const std::lock_guard lock(mutex_);
+  if (is_retired()) list_.reset();
 }
 
 void Segment::meet_damage() const {
@@ -387,8 +405,14 @@ std::vector<Row> Segment::rows_to_leave(const fs::path& shelf) const {
     order.varint(last.count);
     order.word(last.salt);
   }
-  return {{table_key(kOrderTable), order.take()},
-          {table_key(kShelfTable), {shelf.native().begin(), shelf.native().end()}}};
+  std::vector<Row> rows{{table_key(kOrderTable), order.take()},
+                        {table_key(kShelfTable), {shelf.native().begin(), shelf.native().end()}},
+                        {listing_key(std::nullopt), encode_cover(cover_)}};
+  for (const auto& [first, end] : cover_.devices.ranges()) {
+    for (auto device = static_cast<DeviceId>(first); device < end; ++device)
+      rows.push_back({listing_key(device), encode_listing(*as_listed(device))});
+  }
+  return rows;
 }
 
 }  // namespace meshtime::archive

@@ -110,6 +110,8 @@ class Segment {
   void add_entries_to(Places& places) const;
   /// By its list.
   [[nodiscard]] bool bears_on(const Places& places) const;
+  /// A retired one then opens its list for each reading. That file is never removed.
+  void close_list() const;
   /// How many devices' listings it may keep in memory.
   void remember_at_most(std::size_t listings) const;
 
@@ -130,7 +132,7 @@ class Segment {
   [[nodiscard]] std::shared_ptr<const Segment> shelved() const;
   /// The count after which it has no entry of stamps, once it is retired.
   [[nodiscard]] std::uint64_t end_of_stamps() const;
-  /// The rows from which a retired one answers those three.
+  /// The rows from which a retired one answers those three, and a second copy of its list.
   [[nodiscard]] std::vector<Row> rows_to_leave(const std::filesystem::path& shelf) const;
 
  private:

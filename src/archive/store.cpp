@@ -89,6 +89,12 @@ Parcels parcels_at(const Snapshot::Open& open, const Places& places) {
 
 }  // namespace
 
+std::size_t most_kept_open() {
+  constexpr rlim_t kShares = 64;
+  rlimit files{};
+  return getrlimit(RLIMIT_NOFILE, &files) == 0 ? static_cast<std::size_t>(files.rlim_cur / kShares) : 0;
+}
+
 void Store::create(const fs::path& folder) {
   if (fs::exists(folder)) return;
   const Draft draft(folder);
@@ -117,12 +123,15 @@ void Store::read_segments(const std::set<std::string>& names, Snapshot& now) {
   std::ranges::stable_sort(all, std::greater(),
                            [](const SegmentName& each) { return each.end - each.first; });
   std::map<std::string, std::int64_t> replaced;
+  const std::size_t most_open = most_kept_open();
+  std::size_t retired = 0;
   for (const SegmentName& name : all) {
     if (replaced.contains(name.text())) continue;
     std::shared_ptr<const Segment>& segment = known[name.text()];
     if (!segment || segment->marks() != Segment::marks_of(folder_, name.text()))
       segment = std::make_shared<const Segment>(folder_, name, options_.on_damage);
     now.segments.push_back(segment);
+    if (segment->is_retired() && ++retired > most_open) segment->close_list();
     if (segment->health().damaged) continue;
     for (const std::string& old : segment->cover().replaces) {
       if (old != name.text()) replaced[old] = segment->marks()[1].changed_ns / kSecond;

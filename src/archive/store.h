@@ -9,6 +9,10 @@ namespace meshtime::archive {
 
 inline constexpr const char* kAddingLock = "adding.lock";
 
+/// Of a kind of file that only ever grows in number, as retired segments and seals do. It is a small share of
+/// the limit, as an outlet opens the archive for each of its mirrors.
+std::size_t most_kept_open();
+
 /// Any number of programs may read a folder and add to it at once. It checks no signature. Safe from any
 /// thread. Calls throw std::runtime_error, and may be cut short anywhere at no cost.
 class Store {

@@ -224,6 +224,16 @@ void Upkeep::unite(const Snapshot& now, Segments both) {
   write_segment(store_.folder(), span, cover, {{kept}, joint_order({before, kept})}, options_.step);
 }
 
+void Upkeep::take_unlisted(const fs::path& file) {
+  const auto name = segment_in(file);
+  if (!name) return;
+  const auto unlisted = checked(store_.folder(), *name, options_.step);
+  if (!unlisted->health().damaged) return move_out(unlisted);
+  set_aside(file);
+  const Draft copy(store_.folder() / "salvage");
+  move_out(salvaged(*unlisted, copy.path()));
+}
+
 void Upkeep::take_back(const Snapshot& now, const Segment& mended) {
   if (mended.cover().mendings == 0) return;
   for (const auto& [file, since] : now.replaced) {
@@ -269,6 +279,10 @@ Descriptor Upkeep::lock_segments() const {
 }
 
 void Upkeep::mend() {
+  for (const SnapshotPtr found = store_.snapshot(); const fs::path& file : found->unfinished) {
+    const Descriptor no_merging = lock_segments();
+    if (std::ranges::count(store_.snapshot()->unfinished, file) > 0) take_unlisted(file);
+  }
   if (const SnapshotPtr found = store_.snapshot(); !needs_mending(*found)) {
     for (const auto& segment : found->segments) take_back(*found, *segment);
     return;
@@ -354,10 +368,7 @@ void Upkeep::merge() {
                           std::ranges::count(unfinished, file) > 0;
     if (file.stem() == "salvage" ||
         (is_draft && now_s() - FileMark::of(file).changed_ns / kSecond > kDraftLifeS)) {
-      if (const auto name = segment_in(file)) {
-        const auto unlisted = checked(store_.folder(), *name, options_.step);
-        unlisted->health().damaged ? set_aside(file) : move_out(unlisted);
-      }
+      take_unlisted(file);
       fs::remove_all(file);
       fs::remove(journal_of(file));
     }

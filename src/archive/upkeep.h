@@ -55,6 +55,8 @@ class Upkeep {
   void unite(const Snapshot& now, Segments both);
   /// Whatever only this segment has arrives again.
   void move_out(const std::shared_ptr<const Segment>& segment);
+  /// A segment with no list may have been copied in, from another archive's shelf.
+  void take_unlisted(const std::filesystem::path& file);
   /// A file that a mended segment replaces may have been put back sound.
   void take_back(const Snapshot& now, const Segment& mended);
   /// No file goes until the segment in its place has been read back from the disk.

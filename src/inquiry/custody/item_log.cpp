@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "archive/store.h"
 #include "common/base/text.h"
 
 namespace meshtime::inquiry {
@@ -132,6 +133,7 @@ ItemLog ItemLog::followed_by(const std::filesystem::path& seal) const {
 std::vector<Row> ItemLog::read(std::size_t seal, const KeyRange& range) const {
   File& file = *files_.at(seal);
   const std::lock_guard lock(file.mutex);
+  if (!file.rows && seal >= archive::most_kept_open()) return StoredRows(file.path).view()(range);
   return (file.rows ? *file.rows : file.rows.emplace(file.path)).view()(range);
 }
 

@@ -233,7 +233,7 @@ std::vector<Provenance> failed_readings(const Archive& archive) {
       known[archive::log_in(row.key)].add({0, std::min(archive::number_in(row.key), kMaxSeq)});
     });
   }
-  if (!known.empty() && lacking(archive, std::move(known)).empty()) std::erase_if(failed, lacked_retired);
+  if (lacking(archive, std::move(known)).empty()) std::erase_if(failed, lacked_retired);
   return failed;
 }
 

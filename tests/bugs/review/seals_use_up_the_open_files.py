@@ -17,7 +17,7 @@ FILES = int(os.environ.get("FILES", 128))
 
 def case(folder: Path) -> None:
     mine, archive = one_gateway(folder), folder / "all"
-    command = [*(() if CONTROL else ("prlimit", f"--nofile={FILES}:")), COMMAND]
+    command = [*(() if CONTROL else ("prlimit", f"--nofile={FILES}")), COMMAND]
     for day in range(1, FILES // 2 + 49):
         mine.stamp(2, f"day {day}")
         for each in archive.glob("segments/*.list"):  # Files that were merged away are kept for an hour.
