@@ -56,6 +56,7 @@ class History:
         self.cursor: list[str] = []
         self.had: set[str] = set()
         self.excused: set[str] = set()
+        self.image: Path | None = None
         self.log: list[str] = []
         self.survey()
 
@@ -107,7 +108,8 @@ class History:
         return (archive / "format").exists()
 
     def issue(self, device: int, count: int) -> list[str]:
-        ids = [self.mine.stamp(device, f"event {len(self.issued)} {each}")[0].id for each in range(count)]
+        ids = [self.mine.stamp(device, f"event {len(self.issued)} {each}", keyed=each == 2)[0].id
+               for each in range(count)]
         self.issued |= {*ids}
         return ids
 
@@ -219,6 +221,17 @@ class History:
         self.rotten.discard(self.archive)
         self.streamed = set()
 
+    def copy_the_folder(self) -> None:
+        if self.is_made(self.archive) and not self.harmed:
+            self.image = self.above.image(Path(tempfile.mkdtemp(dir=self.mine.folder)), "all") / "srv/all"
+
+    def put_that_back(self) -> None:
+        if self.image:
+            self.lose_the_disk()
+            shutil.copytree(self.image, self.archive)
+            for each in (*self.archive.rglob("*"), self.archive):
+                sync(each)
+
     def cut_the_gateway(self) -> None:
         power_off([self.below], [self.mine.running.pop(0)])
         self.below.power_on(self.draw.choice(LOSSES), self.draw.randrange(1000))
@@ -273,12 +286,12 @@ class History:
         return fresh_code, fresh
 
     def step(self) -> None:
-        harm = [self.rot] * 3 + [self.lose_the_disk] if self.seed % 3 else []
+        harm = [self.rot] * 3 + [self.lose_the_disk, self.put_that_back] if self.seed % 3 else []
         chosen = self.draw.choices(*zip(*{
             self.stamp: 6, self.mirror: 4, self.follow: 1, self.relieve: 3, self.relieve_by_disk: 1, self.free: 2,
             self.back_up: 3, self.restore: 2, self.mend: 1, self.retire: 2, self.attach: 2, self.seal: 1,
             self.merge: 0.3, self.wait_an_hour: 2, self.inquire: 2, self.cut_the_gateway: 0.5,
-            **Counter(harm)}.items()))[0]
+            self.copy_the_folder: 2, **Counter(harm)}.items()))[0]
         before = set().union(*self.on.values())
         self.log.append(chosen.__name__)
         chosen()
@@ -309,6 +322,8 @@ class History:
         self.check_all(left, fresh, "some events cannot be brought back")
         self.check(self.harmed or (code, fresh) == (0, self.issued), "an archive that met no damage is not whole")
         self.inquire()
+        code, ids, warning = timeline(self.archive)
+        self.check(fresh != self.issued or not fresh or (code, ids) == (0, fresh), f"`timeline` stays short: {warning}")
         self.judged["event"] += len(left)
 
     def end(self) -> None:
@@ -322,6 +337,7 @@ def case(folder: Path) -> None:
     for seed in SEEDS:
         (home := folder / str(seed)).mkdir()
         own_cache(home)
+        os.environ["MESHTIME_LARGE_ARCHIVE"] = "100000" if seed % 2 else "1"
         history = History(home, seed, judged)
         try:
             for _ in range(STEPS):

@@ -100,14 +100,7 @@ Round::Result Round::rule(const Node& node, const Solution& known, const Origin&
 }
 
 /// Settles the narrowest bound first, so that each rests only on settled ones and no echo can take part.
-const Round::Solution& Round::solve(const Origin& origin, std::size_t ruler) {
-  Solution& results = solutions_[{origin.group, ruler}];
-  if (!results.empty()) return results;
-  results.resize(nodes_.size());
-  const auto has_feed = [&](std::size_t index) { return origin.members.empty() && nodes_[index].pulse; };
-  for (std::size_t index = 0; index < nodes_.size(); ++index) {
-    if (has_feed(index)) results[index].offered = own_feed(nodes_[index]);
-  }
+void Round::spread(Solution& results, const Origin& origin, std::size_t ruler) const {
   using Waiting = std::pair<Nanos, std::size_t>;
   std::priority_queue<Waiting, std::vector<Waiting>, std::greater<>> waiting;
   const auto reckon = [&](std::size_t index) {
@@ -123,6 +116,17 @@ const Round::Solution& Round::solve(const Origin& origin, std::size_t ruler) {
     results[index].offered = results[index].bounds;
     for (const std::size_t hearer : nodes_[index].heard_by) reckon(hearer);
   }
+}
+
+const Round::Solution& Round::solve(const Origin& origin, std::size_t ruler) {
+  Solution& results = solutions_[{origin.group, ruler}];
+  if (!results.empty()) return results;
+  results.resize(nodes_.size());
+  const auto has_feed = [&](std::size_t index) { return origin.members.empty() && nodes_[index].pulse; };
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    if (has_feed(index)) results[index].offered = own_feed(nodes_[index]);
+  }
+  spread(results, origin, ruler);
   // A feed's device offers its pulse as one source among others, and needs a second for itself too.
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     if (has_feed(index)) results[index].bounds = rule(nodes_[index], results, origin, ruler).bounds;
@@ -135,6 +139,22 @@ std::optional<Sample> Round::bounds(const Member& member, const Origin& origin, 
   const auto found = index ? solve(origin, ruler)[*index].bounds : std::nullopt;
   if (!index || !found) return std::nullopt;
   return Sample{nodes_[*index].at, *found};
+}
+
+std::optional<Sample> Round::bounds_since(Round& earlier, const Member& member, const Origin& origin,
+                                          std::size_t ruler) const {
+  const auto index = find(member);
+  if (!index) return std::nullopt;
+  Solution results(nodes_.size());
+  for (std::size_t each = 0; each < nodes_.size(); ++each) {
+    const Node& node = nodes_[each];
+    if (const auto then = each == *index ? std::nullopt : earlier.bounds(node.member, origin, ruler))
+      results[each].offered = carry(then->y, {then->x, then->x}, std::nullopt, node.at,
+                                    origin.freedom(rules_.ratings, node.vehicle));
+  }
+  spread(results, origin, ruler);
+  const auto& found = results[*index].bounds;
+  return found ? std::optional(Sample{nodes_[*index].at, *found}) : std::nullopt;
 }
 
 std::vector<Hop> Round::path(const Member& member, const Origin& origin, std::size_t ruler) {

@@ -42,6 +42,10 @@ class Round {
   /// The device's bounds on one ruler at about the round's instant, by the second-best rule from the source
   /// outward.
   std::optional<Sample> bounds(const Member& member, const Origin& origin, std::size_t ruler);
+  /// The same for a ruler that has stopped since an `earlier` round. Each device that had bounds on it then
+  /// carries them on, by its own counter.
+  std::optional<Sample> bounds_since(Round& earlier, const Member& member, const Origin& origin,
+                                     std::size_t ruler) const;
   /// The chain of neighbours that set that bound's upper edge, from the source to the device.
   std::vector<Hop> path(const Member& member, const Origin& origin, std::size_t ruler);
 
@@ -76,6 +80,7 @@ class Round {
   [[nodiscard]] Interval<Nanos> own_feed(const Node& node) const;
   [[nodiscard]] Result rule(const Node& node, const Solution& known, const Origin& origin,
                             std::size_t ruler) const;
+  void spread(Solution& results, const Origin& origin, std::size_t ruler) const;
   const Solution& solve(const Origin& origin, std::size_t ruler);
 
   MineRules rules_;

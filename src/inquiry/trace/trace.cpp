@@ -106,7 +106,31 @@ Strand Tracer::follow_from(std::int64_t last_round, const Source& source, const 
     before = search(last_round - age, -1, kRoundsBack / 2);
   // With nothing after the stamp, a second round before it gives the rate.
   if (!search(last_round + 1, 1, kRoundsAhead) && before) search(*before - 2, -1, 2);
+  conclude(reach, source, issuer, answer, strand);
+  if (is_decided(strand) || origin.members.empty()) return strand;
+  sample_stopped(last_round, origin, issuer, reach);
+  conclude(reach, source, issuer, answer, strand);
+  return strand;
+}
 
+void Tracer::sample_stopped(std::int64_t last_round, const Origin& origin, const Member& issuer,
+                            Reach& reach) {
+  for (std::size_t r = 0; r < origin.rulers(); ++r) {
+    std::vector<Sample>& samples = reach.samples.at(r);
+    for (std::int64_t number = last_round - kRoundsAhead; number <= last_round + kRoundsAhead; ++number) {
+      // Over any longer, two neighbours could be faulty in turn.
+      for (std::int64_t back = 1; back <= kFlagDelay / kTrailGap && samples.empty(); ++back) {
+        const auto found = round_of(number).bounds_since(round_of(number - back), issuer, origin, r);
+        if (found && reach.usable.contains({found->x})) samples.push_back(*found);
+      }
+    }
+  }
+}
+
+void Tracer::conclude(const Reach& reach, const Source& source, const Member& issuer, const Answer& answer,
+                      Strand& strand) const {
+  const Origin& origin = source.origin;
+  const Counter reading = answer.counter;
   const MineRules& rules = archive_.roster()->rules();
   const bool vehicle = archive_.roster()->entry(issuer.device).value_or(RosterEntry{}).vehicle;
   const Interval<Nanos> counters{reading.ns, reading.ns + rules.ratings.tick_ns};
@@ -129,7 +153,6 @@ Strand Tracer::follow_from(std::int64_t last_round, const Source& source, const 
   // Over a few minutes, two members may be faulty in turn.
   strand.at_odds = at_odds > 2 * rules.tolerated_faults;
   strand.traced = source.time_of(rulers);
-  return strand;
 }
 
 bool Tracer::sample(std::int64_t number, const Origin& origin, const Member& issuer, Reach& reach,

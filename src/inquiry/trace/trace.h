@@ -60,6 +60,10 @@ class Tracer {
                      const Answer& answer);
   /// True if the round reaches enough of the rulers.
   bool sample(std::int64_t number, const Origin& origin, const Member& issuer, Reach& reach, Strand& strand);
+  /// For the rulers that stopped before the issuer's first round, as a member's earlier start did.
+  void sample_stopped(std::int64_t last_round, const Origin& origin, const Member& issuer, Reach& reach);
+  void conclude(const Reach& reach, const Source& source, const Member& issuer, const Answer& answer,
+                Strand& strand) const;
   Round& round_of(std::int64_t number);
   Interval<Counter> usable_readings(const Member& issuer, Counter reading);
 
