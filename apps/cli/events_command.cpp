@@ -109,7 +109,7 @@ class Follower {
 
  private:
   void refresh() {
-    archive_.refresh();
+    has_new_sources_ = archive_.refresh() || has_new_sources_;
     covers_ = std::make_unique<inquiry::CoverBook>(archive_);
   }
 
@@ -136,27 +136,27 @@ class Follower {
           !source.name.starts_with(mirror::kGatewaySource))
         continue;
       // Whoever has a later cursor has been told, or has asked only for what is new.
-      if (const auto lack = inquiry::lack_behind(source, archive_.sources());
-          lack && lack->count < start_ && std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
+      const auto lack = inquiry::lack_behind(source, archive_.sources());
+      if (lack && lack->count < start_ && std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
         continue;
-      if (told_.insert(source.name).second)
+      if (told_.insert(source.name + (lack ? lack->places : source.problem)).second)
         warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
       is_whole_ = false;
     }
-    look_at_sources_ = host_now() + 10 * kSecond;
   }
 
   void tell_of_damage() {
     std::vector<std::string> losses = archive_.snapshot()->losses();
     if (archive_.snapshot()->is_mixed())
       losses.emplace_back("it has the files of two archives. Run `meshtime segments mend`");
+    if (inquiry::is_cut_short(archive_)) losses.emplace_back(inquiry::kCutShort);
     if (archive_.has_old_volumes())
       losses.emplace_back("its migration has not ended. Run `meshtime segments mend`");
     for (const std::string& loss : losses) {
       if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
       is_whole_ = false;
     }
-    if (host_now() >= look_at_sources_) tell_of_sources();
+    if (std::exchange(has_new_sources_, false)) tell_of_sources();
     const std::uint64_t scars = mirror::scars_of(*archive_.snapshot());
     if (std::exchange(scars_, scars) != scars && position_ != Position{})
       warn(
@@ -221,7 +221,7 @@ class Follower {
   bool is_whole_ = true;
   std::set<std::string> told_;
   std::uint64_t scars_ = 0;
-  HostTime look_at_sources_;
+  bool has_new_sources_ = true;
 
   Doubts doubted_;
   std::pair<archive::Cursor, Digest> judged_;

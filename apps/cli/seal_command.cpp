@@ -32,6 +32,7 @@ int run_seal(const Arguments& arguments) {
   if (arguments.has("--reply") != arguments.has("--ca")) throw BadInput("give --reply and --ca together");
   Archive archive = open_archive(arguments, "ARCHIVE");
   archive.keep_roster(nullptr);  // The manifest names the roster in use.
+  archive.show_only_durable();
   const Seal seal =
       arguments.has("--reply") ? countersign(archive, arguments) : make_seal(archive, jobs_of(arguments));
   if (!seal.manifest)

@@ -22,6 +22,8 @@ constexpr std::size_t kLeadBytes = sizeof(Marker) + sizeof(std::uint32_t) + size
 constexpr std::size_t kSumBytes = 8;
 /// A parcel's salt and flags.
 constexpr std::size_t kStoredBytes = 9;
+/// What is left of a commit that has failed.
+constexpr std::size_t kFailedBytes = sizeof(Marker) + 1;
 /// No file grows to that, so no more of one is read.
 constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 31U;
 
@@ -69,7 +71,7 @@ Scan scan(const Marker& marker, ByteView bytes, std::uint64_t offset) {
     const std::size_t length = kLeadBytes + in.word<std::uint32_t>();
     const auto first = in.word<std::uint64_t>();
     const bool fits = in.ok() && length + kSumBytes <= bytes.size() - at;
-    found.runs_off = !fits && at + sizeof(Marker) < bytes.size();
+    found.runs_off = !fits && at + kFailedBytes < bytes.size();
     std::shared_ptr<const Parcel> parcel;
     if (fits && as_text(sha256(bytes.subspan(at, length))).starts_with(text.substr(at + length, kSumBytes)))
       parcel = Parcel::read(first, bytes.subspan(at + kLeadBytes, length - kLeadBytes), offset + at);
@@ -81,7 +83,9 @@ Scan scan(const Marker& marker, ByteView bytes, std::uint64_t offset) {
 
 /// The offset before which every commit is known to have ended.
 std::uint64_t ended_before(const Scan& found, std::uint64_t from, std::uint64_t size) {
-  if (size % kPageBytes == sizeof(Marker) && !found.runs_off) return std::max(from, size - sizeof(Marker));
+  if (const std::uint64_t tail = size % kPageBytes;
+      (tail == sizeof(Marker) || tail == kFailedBytes) && !found.runs_off)
+    return std::max(from, size - tail);
   std::uint64_t ended = from;
   for (const auto& parcel : found.sound) {
     if (parcel->opens_commit) ended = parcel->offset;
@@ -204,7 +208,7 @@ void CommitLog::append(const Items& items, bool repeats) {
   } catch (const std::runtime_error&) {
     // That gives its room back. One byte stays, so that the file is torn and takes no more: a copier may have
     // some of this commit, and must not go on with another's bytes.
-    std::ignore = ftruncate(file.get(), static_cast<off_t>(start + sizeof(Marker) + 1));
+    std::ignore = ftruncate(file.get(), static_cast<off_t>(start + kFailedBytes));
     throw;
   }
   sync(file, path());

@@ -232,14 +232,14 @@ Store::Alone Store::lock() {
   return alone;
 }
 
-SnapshotPtr Store::begin_file(const Snapshot& now) {
+SnapshotPtr Store::begin_file(const Snapshot& now, bool is_cut) {
   options_.before_new_file();
   // If the end is lost, nothing says how much that was. One count is left out, so every follower meets a
   // loss.
   const bool has_its_end = std::ranges::any_of(now.opens, [&](const Snapshot::Open& each) {
     return each.condition.end == now.count() && !each.condition.damaged;
   });
-  OpenFile::create(folder_, now.count() + (has_its_end ? 0 : 1));
+  OpenFile::create(folder_, now.count() + (has_its_end && !is_cut ? 0 : 1));
   for (const auto& [file, condition] : now.opens) {
     if (condition.bytes > 0 || condition.damaged || file->first() != now.count()) continue;
     for (const fs::path& empty : {file->path(), journal_of(file->path())}) fs::remove(empty);
@@ -306,6 +306,12 @@ void Store::move_out(Items items, const Segments& from) {
 void Store::turn_over() {
   const Alone alone = lock();
   if (const SnapshotPtr now = writable(); now->newest()->condition.bytes > 0) begin_file(*now);
+}
+
+void Store::give_up_end() {
+  const Alone alone = lock();
+  if (const SnapshotPtr now = durable(); !now->opens.empty() && now->opens.back().condition.torn)
+    begin_file(*now, true);
 }
 
 bool Store::reread_open(const Places* places) {

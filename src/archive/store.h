@@ -46,6 +46,8 @@ class Store {
 
   /// Begins a new open file, unless the present one is empty. `Upkeep` then closes the old.
   void turn_over();
+  /// Something else shows that it has lost its end. Followers will meet a loss there.
+  void give_up_end();
   /// Reads again from the disk what open files have of some places, or all that they have. False if any has
   /// rotted or is torn: that file then takes no more, and closing it saves it from memory.
   bool reread_open(const Places* places = nullptr);
@@ -73,7 +75,7 @@ class Store {
   SnapshotPtr writable();
   /// After `writable`.
   void append(const Items& items, bool repeats);
-  SnapshotPtr begin_file(const Snapshot& now);
+  SnapshotPtr begin_file(const Snapshot& now, bool is_cut = false);
 
   std::filesystem::path folder_;
   Options options_;

@@ -300,6 +300,13 @@ void Archive::show_shelves() {
   });
 }
 
+void Archive::show_only_durable() {
+  archive::Snapshot now = *snapshot();
+  if (now.newest() != nullptr) now.opens.back().condition.end = now.opens.back().condition.durable_end;
+  const std::lock_guard lock(shown_->mutex);
+  shown_->snapshot = std::make_shared<const archive::Snapshot>(std::move(now));
+}
+
 bool Archive::is_of_another_history(const Roster& other) const {
   return other.authority() == roster_->authority() && have_parted(other, *roster_);
 }
@@ -314,17 +321,20 @@ void Archive::use_roster(const RosterPtr& other) {
   roster_ = open_roster(roster_bytes(*other), remembering_ed25519());
 }
 
-void Archive::refresh() {
+bool Archive::refresh() {
+  const archive::FileMark listed = shown_->sources ? shown_->sources->mark : archive::FileMark();
   reached_ = as_text(bytes_if_readable(folder() / kReachedFile, kMostReachedBytes));
   if (has_old_volumes()) old_devices_ = old_devices(path_);
   show([&] { return store_->snapshot(); });
   const auto mark = archive::FileMark::of(path_ / kRosterFile);
-  if (mark == roster_mark_) return;
-  // New entries may need it, so one failed reading is not enough to go on without it.
-  RosterPtr saved = saved_roster(path_, true);
-  if (!saved) saved = saved_roster(path_, true);
-  use_roster(saved);
-  if (saved) roster_mark_ = mark;
+  if (mark != roster_mark_) {
+    // New entries may need it, so one failed reading is not enough to go on without it.
+    RosterPtr saved = saved_roster(path_, true);
+    if (!saved) saved = saved_roster(path_, true);
+    use_roster(saved);
+    if (saved) roster_mark_ = mark;
+  }
+  return shown_->sources->mark != listed;
 }
 
 void Archive::keep_roster(const RosterPtr& other) {
@@ -492,6 +502,7 @@ void Archive::upgrade() const { store().options().before_new_file(); }
 void Archive::prepare_to_add(const std::function<void()>& step) {
   if (!has_logs(folder())) note_loss("its folder of logs was gone");
   if (is_behind_its_sources()) note_loss("it ended before its list of sources did");
+  if (is_cut_short(*this)) store().give_up_end();
   listed_count_ = 0;
   archive::Store::create(path_ / kSegmentsFolder);
   put_mark(path_);

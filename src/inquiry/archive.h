@@ -72,12 +72,15 @@ class Archive {
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
   [[nodiscard]] Bytes record(const StampId& id) const;
 
-  /// Shows a folder as it is now, at the cost of what has changed. Not thread-safe.
-  void refresh();
+  /// Shows a folder as it is now, at the cost of what has changed. True if its list of sources has. Not
+  /// thread-safe.
+  bool refresh();
 
   /// Shows retired segments as if they were attached, if they are still where they were retired to. Only for
   /// reading.
   void show_shelves();
+  /// Leaves out a last commit that a power cut could still take back.
+  void show_only_durable();
 
   /// Whether its authority has signed both that roster and another update in its place.
   [[nodiscard]] bool is_of_another_history(const Roster& other) const;

@@ -35,6 +35,13 @@ std::uint64_t scars_of(const archive::Snapshot& files) {
   return scars;
 }
 
+bool was_begun_by_0_5(const inquiry::Archive& archive) {
+  const std::filesystem::path note = file_in(archive) += ".0.5";
+  if (std::string line; std::getline(std::ifstream(file_in(archive)), line) && !line.ends_with(kWithGaps))
+    publish_file(note, {}, Publish::replace);
+  return exists(note);
+}
+
 Bookmarks read_bookmarks(const inquiry::Archive& archive) {
   std::ifstream file(file_in(archive));
   std::string cursor;

@@ -34,6 +34,8 @@ using Bookmarks = std::map<DeviceId, Bookmark>;
 /// Changes whenever the archive is found to have lost something.
 std::uint64_t scars_of(const archive::Snapshot& files);
 
+/// The first call notes that for good, as its bookmarks will no longer show it.
+bool was_begun_by_0_5(const inquiry::Archive& archive);
 /// Their cursors go back to the beginning if the archive has since lost something, or been restored.
 Bookmarks read_bookmarks(const inquiry::Archive& archive);
 /// All that they have passed must be durable in it before `own`, and have come since it had those `scars`.

@@ -39,7 +39,7 @@ struct GivenUp : std::exception {};
 std::uint64_t place_of(const std::filesystem::path& archive) {
   std::string host;
   std::ifstream("/etc/machine-id") >> host;
-  return Reader(sha256(bytes_of(host + canonical(archive).string()))).word<std::uint64_t>() | 1U;
+  return Reader(sha256(bytes_of(host + canonical(archive).string()))).word<std::uint64_t>() | kOwnPlace;
 }
 
 std::string digest_of(const archive::Places& places) {
@@ -64,6 +64,7 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
   if (!lock_)
     throw BadInput(
         fmt::format("another mirror is filling {}: give each an archive of its own", path.string()));
+  if (was_begun_by_0_5(archive_)) place_ &= ~kOwnPlace;
   intake_.tidies = false;
   archive_.prepare_to_add();
   archive_.upkeep().mend();
@@ -277,6 +278,7 @@ void Depot::save() {
   const archive::SnapshotPtr files = archive_.store().snapshot();
   require_same(*files);
   std::vector<inquiry::Provenance> lines;
+  std::optional<Turns> all;
   for (const auto& [gateway, problem] : now.problems) {
     const auto lack = now.lacks.find(gateway);
     const std::string places = lack == now.lacks.end() ? "" : lack->second.places;
@@ -285,12 +287,15 @@ void Depot::save() {
     if (saved_.problems.contains(gateway) && saved_.problems[gateway] == problem && is_same_lack) continue;
     std::ranges::move(inquiry::lines_of_gateway(gateway), std::back_inserter(lines));
     if (lack != now.lacks.end()) {
-      if (lack->second.count == 0) lack->second.count = files->count();
+      // A later cursor says that its holder was told, so nothing may arrive until this is listed.
+      if (!all) all.emplace(turns_, queue_, threads_);
+      if (lack->second.count == 0) lack->second.count = archive_.store().snapshot()->count();
       lines.push_back(inquiry::line_of(lack->second, source_name(gateway)));
     }
     lines.emplace_back(inquiry::taken_now("archive", source_name(gateway))).problem = problem;
   }
   if (!lines.empty()) archive_.add_sources(lines);
+  all.reset();
   // Those lines say what it lacks, and by themselves claim nothing of how far it has read.
   if (now.reached != saved_.reached) inquiry::note_reached(archive_, now.reached);
   if (now.bookmarks != saved_.bookmarks) save_bookmarks(archive_, files->cursor(), scars_, now.bookmarks);

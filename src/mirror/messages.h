@@ -9,6 +9,8 @@ namespace meshtime::mirror {
 inline constexpr std::size_t kMostAskBytes = 1024;
 inline constexpr std::size_t kMostHaulBytes = 256U << 20U;
 inline constexpr std::size_t kMostItems = 100'000;
+/// This bit of a place is clear if version 0.5, which named none, began to fill that archive.
+inline constexpr std::uint64_t kOwnPlace = 1;
 
 struct Ask {
   archive::Cursor after;

@@ -7,6 +7,7 @@
 #include "common/base/text.h"
 #include "host/os/files.h"
 #include "inquiry/intake/retirement.h"
+#include "mirror/messages.h"
 
 namespace meshtime::mirror {
 namespace {
@@ -22,7 +23,8 @@ struct Known {
   std::int64_t heard_s = 0;
 
   [[nodiscard]] bool is(const Known& other) const {
-    return collector == other.collector && (id.place == other.id.place || id.place == 0);
+    return collector == other.collector && ((id.place | kOwnPlace) == (other.id.place | kOwnPlace) ||
+                                            (id.place == 0 && (other.id.place & kOwnPlace) == 0));
   }
 };
 

@@ -13,8 +13,7 @@ struct Senior {
 
 struct MirrorId {
   PublicKey key{};
-  std::uint64_t place =
-      0;  ///< See `Ask`. Version 0.5 gives none, which stands for the next that its key names.
+  std::uint64_t place = 0;  ///< See `Ask`.
 };
 
 /// It throws nothing, as the news must go on when the disk is full.

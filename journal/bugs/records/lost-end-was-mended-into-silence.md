@@ -12,7 +12,7 @@ A follower learns of a loss from counts that have no arrival. Nothing says how m
 
 ## Fix
 
-A file that follows a damaged or missing end leaves one count out.
+A file that follows a damaged or missing end leaves one count out. Seed 128 then lost an end in silence behind a commit that a full disk had refused, so what such a one leaves now shows that the commit before it had ended.
 
 ## Test
 

@@ -166,6 +166,7 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   intake.put(heads);
   intake.commit();
   std::ranges::move(other.snapshot()->losses(), std::back_inserter(problems));
+  if (is_cut_short(other)) problems.emplace_back(kCutShort);
   // In a copy of a running archive, the heads may be a moment ahead.
   if (!heads.empty() && is_short(other)) problems.emplace_back("it has lost stamps that it once had");
   if (!other.is_large() || (!news && !roots_of(other).empty()))

@@ -261,6 +261,12 @@ bool is_short(const Archive& archive) {
   });
 }
 
+bool is_cut_short(const Archive& archive) {
+  const archive::SnapshotPtr now = archive.snapshot();
+  return !now->opens.empty() && now->opens.back().condition.torn && now->cursor().count == now->count() &&
+         (archive.is_behind_its_sources() || is_short(archive));
+}
+
 std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
   const std::string name = kind_of_source("device", gateway);
   return {taken_now(fmt::format("{} 0", kReached), name), taken_now("gateway", name)};

@@ -17,6 +17,9 @@ void note_reached(const Archive& archive, DeviceId gateway, MeshTime now);
 void note_reached(const Archive& archive, const std::map<DeviceId, MeshTime>& times);
 /// Whether it holds less than a gateway has noted that it did.
 [[nodiscard]] bool is_short(const Archive& archive);
+/// It ends within a commit, and its own notes say that it went on. A slow copy is at most an earlier archive.
+bool is_cut_short(const Archive& archive);
+inline constexpr const char* kCutShort = "its newest file has been cut short";
 /// As much of those notes as the archive's logs bear out.
 std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
 /// Lines that say that a gateway was read, though no further than a note shows.

@@ -29,4 +29,4 @@ def case(folder: Path) -> None:
         after = ["--after", events(archive, *after)[1][-1]["cursor"]]
         spent.append(processor_s() - began)
     print(after, spent[-1], sum(spent))
-    require(spent[-1] < sum(spent) / 8, f"the alarm took {spent[-1]:.2f} s of {sum(spent):.2f}")
+    require(spent[-1] < sum(spent) / 16, f"the alarm took {spent[-1]:.2f} s of {sum(spent):.2f}")

@@ -1,0 +1,52 @@
+"""A keyed shot reaches the surface. Its issuer loses its disk while its holders are down. The gateway is relieved, and
+the operator begins the next archive as the manual says. After an alarm, the client retries the shot.
+
+Right: the next archive does not put the shot after the alarm, with no caution, nor stream it as a new event.
+With CONTROL=1 the first archive goes on.
+"""
+
+import json
+import time
+from pathlib import Path
+
+from rig import Mine, archived, require, run, text, until
+from rig.archives import CONTROL, GATEWAY, command
+from rig.surface import events, mirror_once, mirror_words
+
+OTHERS, HOLDERS, ISSUER = range(5), (5, 6), 7
+
+
+def case(folder: Path) -> None:
+    mine, archive = Mine(folder, 8, reach=7, voters=range(4), gateways=[0]), folder / "archive"
+    mine.settings[0]["gateway"] |= {"listen": GATEWAY, "keep_days": 0}
+    kept = mine.archives[0]
+    mine.start(*OTHERS)
+    mine.settle()
+    mine.start()
+    mine.settle()
+    mine.cut([ISSUER], OTHERS)  # So that HOLDERS get its copies.
+    time.sleep(3)
+    shot, = mine.stamp(ISSUER, "shot", keyed=True)
+    until(lambda: "shot" in archived(kept), "the upload")
+    mine.stop(*HOLDERS, ISSUER)
+    mine.wipe(ISSUER)
+    mine.heal()
+    text("segments", "mend", kept)
+    until(lambda: run(*mirror_words(mine, archive), "--relieve") and "shot" not in archived(kept), "the relief")
+    if not CONTROL:
+        archive.rename(folder / "finished")
+    mirror_once(mine, archive)
+    mine.start(ISSUER)
+    until(lambda: all(mine.client(each).now().group_interval for each in (0, ISSUER)), "a time")
+    alarm, = mine.stamp(0, "alarm")
+    time.sleep(2)
+    retry, = mine.stamp(ISSUER, "shot", keyed=True)
+    assert retry.id != shot.id
+    until(lambda: mirror_once(mine, archive) and retry.id in {each["id"] for each in events(archive, "--news")[1]},
+          "the retry")
+    mine.stop()
+    print("the gateway's:", command("compare", retry.id, alarm.id, "--archive", kept).stdout)
+    done = command("--json", "compare", retry.id, alarm.id, "--archive", archive)
+    streamed = [(each["label"], each["caution"]) for each in events(archive)[1]]
+    require(done.returncode != 0 or json.loads(done.stdout)["order"] != "after",
+            f"the shot came before the alarm, but `compare` says after: {done.stderr!r}. `events` gives {streamed}")
