@@ -502,7 +502,7 @@ void Archive::upgrade() const { store().options().before_new_file(); }
 void Archive::prepare_to_add(const std::function<void()>& step) {
   if (!has_logs(folder())) note_loss("its folder of logs was gone");
   if (is_behind_its_sources()) note_loss("it ended before its list of sources did");
-  if (is_cut_short(*this)) store().give_up_end();
+  if (is_behind_its_sources() || is_short(*this)) store().give_up_end();
   listed_count_ = 0;
   archive::Store::create(path_ / kSegmentsFolder);
   put_mark(path_);

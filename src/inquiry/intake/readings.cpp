@@ -160,6 +160,11 @@ std::map<DeviceId, std::vector<ReachNote>> read_notes(std::istream&& text) {
   return notes;
 }
 
+bool has_notes_beyond(const Archive& archive, std::uint64_t count) {
+  return std::ranges::any_of(read_notes(std::istringstream(archive.reached())),
+                             [&](const auto& each) { return each.second.front().count > count; });
+}
+
 /// A new unit's notes say nothing of the old one's archive, so how far that was read goes into the list. If a
 /// gateway's `own` archive goes on under the new unit, none of it is missing.
 void list_replaced_units(const Archive& archive, const std::map<DeviceId, MeshTime>& times, bool own) {
@@ -255,16 +260,12 @@ std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Prov
 
 bool tells_of_reach(const Provenance& source) { return source.kind.starts_with(kReached); }
 
-bool is_short(const Archive& archive) {
-  return std::ranges::any_of(read_notes(std::istringstream(archive.reached())), [&](const auto& each) {
-    return each.second.front().count > archive.snapshot()->count();
-  });
-}
+bool is_short(const Archive& archive) { return has_notes_beyond(archive, archive.snapshot()->count()); }
 
 bool is_cut_short(const Archive& archive) {
   const archive::SnapshotPtr now = archive.snapshot();
-  return !now->opens.empty() && now->opens.back().condition.torn && now->cursor().count == now->count() &&
-         (archive.is_behind_its_sources() || is_short(archive));
+  return !now->opens.empty() && now->opens.back().condition.torn &&
+         (archive.is_behind_its_sources() || has_notes_beyond(archive, now->cursor().count));
 }
 
 std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
