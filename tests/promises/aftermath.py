@@ -86,17 +86,25 @@ class Aftermath:
         for centre in {0, between, plan.fork, plan.main[-1], plan.fixed[-1]}:
             buried, left = [*plan.fall_at(centre), *plan.devices[plan.size:]], photograph / f"left{centre}"
             disks = [photograph / str(device) for device in plan.devices if device not in buried]
-            command("collect", left, *filter(stored, disks), *archives, "--roster", self._site.roster)
-            assert left.exists()
+            said = command("collect", left, *filter(stored, disks), *archives, "--roster", self._site.roster)
+            assert left.exists(), said
             self._seen.falls.append(Fall(at, buried, ids_in(left), at_surface))
+
+    def _collect(self, *sources: Path) -> None:
+        """It may fail only by naming a store in which the storm has flipped a bit, as that can hit a page's header."""
+        said = command("collect", self._whole, *sources, "--roster", self._site.roster)
+        spoilt = tuple(f"{self._site.devices[fault.devices[0]]}{end}" for fault in self._seen.plan.faults
+                       if fault.kind == "bad_bit" for end in ":/")
+        named = [each.startswith(spoilt) and "store.db is damaged" in each for each in said.get("failed", [])]
+        if said["exit_code"] and not (named and all(named) and said["set_aside"] + said["other_mines_logs"] == 0):
+            self._seen.mishaps.append(f"`collect` said {said}")
 
     def inquire(self, collected: Path) -> None:
         """Works on the stopped mine."""
         seen, archives = self._seen, sorted(set(self._site.archives.values()))
         archives = [self._folder / name for name in MIRRORS if seen.plan.relief] + archives
         seen.archived = [ids_in(archive) for archive in archives]
-        self._must("collect", self._whole, *self._site.devices, *archives, *filter(Path.exists, [collected]),
-                   "--roster", self._site.roster)
+        self._collect(*self._site.devices, *archives, *filter(Path.exists, [collected]))
         self._must("reconcile", self._whole)
         self._must("seal", self._whole)
         roots = [seal.name for seal in self._whole.glob("seals/*")]
