@@ -16,7 +16,6 @@ from rig import SOURCE
 from seen import Event, Fall, Issue, Seen, Stock, Trial
 from sites import Site
 from surface import MIRRORS, SHELF, run_for
-from weather import stored
 
 SAMPLED_RECORDS = 12
 SAMPLED_PAIRS = 25
@@ -86,7 +85,8 @@ class Aftermath:
         for centre in {0, between, plan.fork, plan.main[-1], plan.fixed[-1]}:
             buried, left = [*plan.fall_at(centre), *plan.devices[plan.size:]], photograph / f"left{centre}"
             disks = [photograph / str(device) for device in plan.devices if device not in buried]
-            said = command("collect", left, *filter(stored, disks), *archives, "--roster", self._site.roster)
+            disks = [each for each in disks if (each / "store.db").exists()]
+            said = command("collect", left, *disks, *archives, "--roster", self._site.roster)
             assert left.exists(), said
             self._seen.falls.append(Fall(at, buried, ids_in(left), at_surface))
 
