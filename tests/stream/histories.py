@@ -313,7 +313,7 @@ class History:
         if self.is_made(self.backup):
             cure("collect", self.archive, self.backup)
         cure(*self.mirror_words)
-        if self.harmed and self.on[self.shelf] - self.consume()[1]:
+        if self.harmed and left - self.consume()[1]:
             for file in self.shelf.glob("0*.db"):
                 if not (self.archive / "segments" / file.name).exists():
                     shutil.copy(file, self.archive / "segments")

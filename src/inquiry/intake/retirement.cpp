@@ -124,20 +124,28 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
   const fs::path& folder = archive.store().folder();
   const Descriptor no_merging = archive.upkeep().lock_segments();
   Retired done;
+  std::vector<std::string> refusals;
   for (const auto& segment : needed_for(archive, span)) {
     const fs::path file = segment->file(kDataEnding).filename();
     if (!fs::exists(from / file)) continue;
     // Readers must never see one that has not been checked.
     const Draft arriving(folder / "salvage");
     make_folder(arriving.path(), Owner::of_parent);
-    copy_segment(segment->name(), from, arriving.path(),
-                 fmt::format(". To save its sound rows, copy it into {} and run `meshtime segments mend`",
-                             folder.string()));
+    try {
+      copy_segment(segment->name(), from, arriving.path(),
+                   fmt::format(". To save its sound rows, copy it into {} and run `meshtime segments mend`",
+                               folder.string()));
+    } catch (const BadInput& error) {
+      refusals.emplace_back(error.what());
+      continue;
+    }
     rename_durably(arriving.path() / file, folder / file);
     fs::remove(segment->file(kRetiredEnding));
     ++done.segments;
     done.bytes += fs::file_size(folder / file);
   }
+  if (!refusals.empty())
+    throw BadInput(fmt::format("{}. {} others were attached", fmt::join(refusals, "; "), done.segments));
   return done;
 }
 

@@ -1,0 +1,18 @@
+"""The oldest file on a shelf has a bad sector. `segments attach` must name it, and still bring back the later one."""
+
+import shutil
+from pathlib import Path
+
+from rig import SOURCE, require, text
+from rig.archives import bad_sector, pages_of_rows, states
+
+
+def case(folder: Path) -> None:
+    shutil.unpack_archive(SOURCE / "tests/released/version-0.5.tar.xz", folder)
+    archive, shelf = folder / "daemons/archive", folder / "shelf"
+    for _ in range(2):
+        text("segments", "mend", archive)
+        text("segments", "retire", archive, shelf, "--keep-days", 0)
+    bad_sector(file := min(shelf.iterdir()), pages_of_rows(file)[0])
+    said = text("segments", "attach", archive, shelf, code=2)
+    require(file.name in said and states(archive) == ["retired", "here"], f"{states(archive)}, after: {said}")
