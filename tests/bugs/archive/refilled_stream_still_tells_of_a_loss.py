@@ -1,10 +1,9 @@
-"""A bad sector takes some events, and the backup is collected back. Right: `events` gives them all, and exits 0."""
+"""A segment's file is lost, and the backup is collected back. Right: `events` gives them all, and exits 0."""
 
 import shutil
 from pathlib import Path
 
 from rig import SOURCE, require, text
-from rig.archives import bad_sector, pages_of_rows
 from rig.surface import events, ids_in
 
 
@@ -13,7 +12,7 @@ def case(folder: Path) -> None:
     archive, backup = folder / "daemons/archive", folder / "backup"
     text("collect", backup, archive)
     [file] = archive.glob("segments/0*.db")
-    bad_sector(file, pages_of_rows(file)[0])
+    file.unlink()
     text("collect", archive, backup)
     assert ids_in(archive) == ids_in(backup)
     code, _, warning = events(archive)

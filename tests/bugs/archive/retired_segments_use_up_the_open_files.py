@@ -1,4 +1,4 @@
-"""A segment is retired each day. The archive must still open once there are more of those than a program may have files.
+"""A segment is retired each day. The archive must still open with more of those than a program may have files.
 
 The limit here is small, in place of years.
 """
