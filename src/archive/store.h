@@ -9,6 +9,10 @@ namespace meshtime::archive {
 
 inline constexpr const char* kAddingLock = "adding.lock";
 
+/// Of a kind of file that only ever grows in number, as retired segments and seals do. It is a small share of
+/// the limit, as an outlet opens the archive for each of its mirrors.
+std::size_t most_kept_open();
+
 /// Any number of programs may read a folder and add to it at once. It checks no signature. Safe from any
 /// thread. Calls throw std::runtime_error, and may be cut short anywhere at no cost.
 class Store {
@@ -42,6 +46,8 @@ class Store {
 
   /// Begins a new open file, unless the present one is empty. `Upkeep` then closes the old.
   void turn_over();
+  /// Something else shows that it has lost its end. Followers will meet a loss there.
+  void give_up_end();
   /// Reads again from the disk what open files have of some places, or all that they have. False if any has
   /// rotted or is torn: that file then takes no more, and closing it saves it from memory.
   bool reread_open(const Places* places = nullptr);
@@ -69,7 +75,7 @@ class Store {
   SnapshotPtr writable();
   /// After `writable`.
   void append(const Items& items, bool repeats);
-  SnapshotPtr begin_file(const Snapshot& now);
+  SnapshotPtr begin_file(const Snapshot& now, bool is_cut = false);
 
   std::filesystem::path folder_;
   Options options_;
