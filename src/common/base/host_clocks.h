@@ -16,8 +16,7 @@ inline constexpr Nanos kEdgeLasts = 6 * kSecond;
 struct CalendarVerdict {
   /// This start's clock, less what that one would read had it run on. Absent if nothing is known to have run.
   std::optional<Interval<Nanos>> ahead;
-  bool pending = false;   ///< A chip that is missing may yet show it, to a later start.
-  bool off_date = false;  ///< The calendar differs from the host's date, so nobody has set it from that.
+  bool pending = false;  ///< A chip that is missing may yet show it, to a later start.
 };
 
 /// For a host that has several chips, or cannot tell which has a battery. No call may wait.
@@ -30,6 +29,8 @@ class CalendarWitness {
   [[nodiscard]] virtual std::uint32_t edition() const = 0;
   /// A chip has been set while a verdict was pending, so no later start may have one.
   [[nodiscard]] virtual bool has_lost_count() const { return false; }
+  /// The calendar differs from the host's date, so nobody has set it from that.
+  [[nodiscard]] virtual bool is_off_date() const { return false; }
   /// Of the clock with that name, and the note that was saved with it. The note may be empty or damaged.
   virtual CalendarVerdict judge(std::uint64_t name, ByteView note) = 0;
 };

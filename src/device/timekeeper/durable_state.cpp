@@ -231,7 +231,10 @@ DurableState::Step DurableState::on_calendar(CalendarTime zero, Counter now) {
   if (readings_astray_ == 0 || parted) latest_zero_ = zero;
   if (!parted) return Step::kept;
   // Only a host that watches its chips tells one that was set from one that ran on through a pause.
-  return leapt && clocks_.calendar.witness != nullptr ? Step::stood_still : Step::parted;
+  // Short pauses add up, but only a rated chip is known not to drift as far.
+  const CalendarWitness* witness = clocks_.calendar.witness;
+  const bool ran_on = witness != nullptr && (leapt || (unexplained > 0 && witness->is_off_date()));
+  return ran_on ? Step::stood_still : Step::parted;
 }
 
 Nanos DurableState::strayed(const std::optional<Interval<CalendarTime>>& written) const {

@@ -52,11 +52,12 @@ Nanos ChipCalendar::lag(RawTime now) const {
   return now - *ticked_ < kEdgeLasts ? lag_ : kSecond;
 }
 
-// A chip is set from the host's date, which some tools round down to the second. That stands still with the
-// counter, so a chip that leaps ahead of it has run on through a pause.
+// A chip is set from the host's date, in any zone, which some tools round down to the second. That stands
+// still with the counter, so a chip that leaps ahead of it has run on through a pause.
 bool ChipCalendar::is_off_date(Nanos less_raw) const {
   const Nanos past_date = host_.now.ns + less_raw - host_.date;
-  return past_date <= -2 * kSecond || past_date >= kSecond;
+  const Nanos off = past_date - zone_of(past_date);
+  return off <= -2 * kSecond || off >= kSecond;
 }
 
 std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading, bool has_time) {
@@ -140,7 +141,7 @@ CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
   auto then = note.empty() ? note_of_earlier_release(name) : decode_chip_note(note);
   if (!then) return {};
   if (!last_.may_have_set || then->run == run_) then->date.reset();
-  const ChipNote now{run_, host_.now.ns + less_raw_, ties()};
+  const ChipNote now{run_, host_.now.ns + less_raw_, ties(), kept_date_};
   std::vector<std::uint64_t> failed;
   for (const ChipReading& chip : host_.chips) {
     if (chip.was_reset) failed.push_back(chip.name);
@@ -155,7 +156,6 @@ CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
   // The device may have read the calendar before its chip was trimmed, or after.
   if (verdict.ahead)
     verdict.ahead = verdict.ahead->widened(std::abs(less_raw_ - first_less_raw_) + std::abs(set_by_));
-  verdict.off_date = is_off_date(less_raw_ + set_by_);
   return verdict;
 }
 

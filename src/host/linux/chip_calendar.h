@@ -49,6 +49,7 @@ class ChipCalendar : public CalendarWitness {
   }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
+  [[nodiscard]] bool is_off_date() const override { return is_off_date(less_raw_ + set_by_); }
   CalendarVerdict judge(std::uint64_t name, ByteView note) override;
 
  private:

@@ -25,9 +25,13 @@ struct Judged {
 /// A host and its daemon. Mesh time is true time. The first chip has a battery, and may have any number.
 class Host {
  public:
-  Host(std::uint64_t seed, Judged& judged) : random_(seed), judged_(judged), raw_ppb_(some_rate()) {
+  Host(std::uint64_t seed, Judged& judged)
+      : random_(seed),
+        judged_(judged),
+        raw_ppb_(some_rate()),
+        zone_(seed > 1'000 ? (random_.below(49) - 24) * 1'800 * kSecond : 0) {
     for (auto count = 1 + random_.below(3); count > 0; --count)
-      chips_.push_back({random_.next(), date_ + either_way(20 * kSecond), some_rate()});
+      chips_.push_back({random_.next(), date_ + zone_ + either_way(20 * kSecond), some_rate()});
     set_host_ = random_.next() % chips_.size();
     start();
     run(40 * kSecond);
@@ -36,14 +40,15 @@ class Host {
   void one_event() {
     Chip& chip = chips_[random_.next() % chips_.size()];
     const auto event = random_.below(12);
-    if (event == 0) date_ += either_way(3'600 * kSecond) >> random_.below(14);
+    // Only the date shows in which zone the chips are.
+    if (event == 0) date_ += either_way((zone_ == 0 ? 3'600 : 10) * kSecond) >> random_.below(14);
     if (event == 1) chip.hidden = !chip.hidden;
-    if (event == 2 && !chip.hidden) chip.reading = date_ - random_.below(2) * (date_ % kSecond);
+    if (event == 2 && !chip.hidden) chip.reading = date_ + zone_ - random_.below(2) * (date_ % kSecond);
     if (event == 3 && !chip.hidden) chip.reading += either_way(900 * kMillisecond);
     if (event == 4) has_time_ = !has_time_;
     if (event == 5 || event == 6) cut_power(event == 6);
     if (event == 7) restart(0);
-    // A pause looks like a chip that was set if it leaves the chip on the host's date.
+    // A pause looks like a chip that was set if it leaves the chip on the host's date, in some zone.
     const Nanos pause = 3 * kSecond + (random_.below(3'600 * kSecond) >> random_.below(10));
     if (event == 8 && shows(pause)) restart(pause);
     if (event == 9 && shows(pause)) pause_while_running(pause);
@@ -65,7 +70,8 @@ class Host {
   [[nodiscard]] Counter counter() const { return {raw_.ns - origin_}; }
   [[nodiscard]] bool shows(Nanos pause) const {
     return all_sound_ && std::ranges::all_of(chips_, [&](const Chip& chip) {
-             return !chip.hidden && std::abs(chip.reading + pause - date_) > 3 * kSecond;
+             const Nanos past_date = chip.reading + pause - date_;
+             return !chip.hidden && std::abs(past_date - zone_of(past_date)) > 3 * kSecond;
            });
   }
 
@@ -141,7 +147,7 @@ class Host {
     chips_[0].hidden = false;
     run(5 * kSecond);
     const bool owed = all_sound_ && has_time_ && chips_.size() == 1;
-    if (in_good_order && random_.below(2) == 0) chips_[set_host_].reading = date_;
+    if (in_good_order && random_.below(2) == 0) chips_[set_host_].reading = date_ + zone_;
     const Nanos off = 5 * kSecond + (random_.below(100'000 * kSecond) >> random_.below(16));
     pass(off, false);
     for (Chip& chip : std::span(chips_).subspan(1)) {
@@ -152,6 +158,7 @@ class Host {
     }
     for (Chip& chip : chips_) chip.was_reset = false, chip.hidden = random_.below(8) == 0;
     date_ = chips_[set_host_].reading < kEarliestChipDate ? chips_[0].reading : chips_[set_host_].reading;
+    date_ -= zone_;
     raw_ = {};
     ++run_;
     stopped_ = stopped_ || in_good_order;
@@ -163,6 +170,7 @@ class Host {
   Random random_;
   Judged& judged_;
   std::int64_t raw_ppb_;
+  Nanos zone_;  ///< In which it keeps its chips.
   MeshTime time_{kToday};
   Nanos date_ = kToday;
   RawTime raw_;
@@ -180,7 +188,7 @@ class Host {
 
 TEST(ChipCalendar, SteppedDatesAndHiddenResetAndTrimmedChipsOnlyWidenWhatAStartRecalls) {
   Judged judged;
-  for (std::uint64_t seed = 1; seed <= 1'000 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 1'300 && !HasFailure(); ++seed) {
     Host host(seed, judged);
     for (int event = 0; event < 30 && !HasFailure(); ++event) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", event " << event);

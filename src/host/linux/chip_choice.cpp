@@ -10,7 +10,27 @@ constexpr Nanos kLongestStill = 30 * kSecond;
 /// Two sound crystals part no faster.
 constexpr std::int64_t kChipsPartPpb = 400 * kPpm;
 
+/// Where a shutdown would have set that chip. Absent if none did, as it is just as far from the date as it
+/// was.
+std::optional<Interval<Nanos>> if_set(Interval<Nanos> was, Interval<Nanos> is, const ChipNote& then,
+                                      const ChipNote& now) {
+  if (!then.date || !now.date || was == kUntied) return then.date;
+  const Nanos before = was.middle() - then.date->middle();
+  const Nanos after = is.middle() - now.date->middle();
+  if (std::abs(after - before) < kSecond / 4 && std::abs(after - zone_of(after)) > 2 * kSecond)
+    return std::nullopt;
+  const auto [west, east] = std::minmax({zone_of(before), zone_of(after)});
+  return Interval<Nanos>{then.date->earliest + west, then.date->latest + east};
+}
+
 }  // namespace
+
+Nanos zone_of(Nanos past_date) {
+  constexpr Nanos kMinute = 60 * kSecond;
+  constexpr Nanos kStep = 15 * kMinute;
+  const Nanos zone = divide_down(past_date + kMinute, kStep) * kStep;
+  return past_date - zone < kMinute && std::abs(zone) <= kMinute * 60 * 14 ? zone : 0;
+}
 
 std::string_view fault_of(const ChipReading& chip, RawTime now) {
   if (!chip.answered) return "cannot be read";
@@ -63,7 +83,8 @@ CalendarVerdict judge_chips(const ChipNote& then, const ChipNote& now,
       return now.reading + is->second.latest + kSecond >= then.reading + tie.earliest;
     };
     Interval<Nanos> left = was;
-    if (then.date && is_possible(*then.date)) left = is_possible(was) ? was.hull(*then.date) : *then.date;
+    if (const auto set = if_set(was, is->second, then, now); set && is_possible(*set))
+      left = is_possible(was) ? was.hull(*set) : *set;
     const Interval<Nanos> by_this{left.earliest - is->second.latest, left.latest - is->second.earliest};
     // Of two that disagree on how long the host was off, either may have stood still, or been set.
     if (was == kUntied ||

@@ -24,6 +24,10 @@ struct ChipNote {
   std::optional<Interval<Nanos>> date;
 };
 
+/// A host may keep its chips in local time. Of a chip that is so far past its date, how much may be its
+/// zone's.
+Nanos zone_of(Nanos past_date);
+
 Bytes encode(const ChipNote& note);
 std::optional<ChipNote> decode_chip_note(ByteView bytes);
 
