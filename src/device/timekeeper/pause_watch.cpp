@@ -1,37 +1,88 @@
 #include "device/timekeeper/pause_watch.h"
 
+#include "device/bounds/feed_families.h"
+
 namespace meshtime {
 namespace {
 
-// Feeds can both be a second out at a leap, and time that has gone ahead cannot come back.
-constexpr Nanos kShortestPause = 1'500 * kMillisecond;
+// Voters cannot tell a group that is any less behind from one on another device's memory of the time.
+constexpr Nanos kShortestPause = 80 * kMillisecond;
 constexpr Nanos kSpreadsWithin = 300 * kSecond;
-// An anchor tells its neighbours first, as they need its word too.
-constexpr std::int64_t kRoundsToTell = 3;
+// Its word may come of its own fault, so it is unheard by the time that it counts as sound.
+constexpr Nanos kTellsFor = kOneFaultWindow - kSourceWindow;
+
+// Feeds can all be a second out after the last day of June or December, and a time cannot come back.
+bool may_be_a_leap_second(TrueTime at, Nanos ahead) {
+  constexpr Nanos kDay = 86'400 * kSecond;
+  constexpr Nanos kHalfYear = 15'778'476 * kSecond;
+  return (at.ns + 3 * kDay) % kHalfYear < 6 * kDay && std::abs(ahead - kSecond) < kShortestPause;
+}
 
 }  // namespace
 
-// Anchors are flagged for just such a leap, so flagged neighbours count all the same.
-std::optional<MeshTime> PauseWatch::review(const Evidence& evidence) {
-  MeshTime least = MeshTime::never();
-  const auto shows_it = [&](Nanos word) {
-    if (!evidence.tie || !evidence.latest) return false;
-    const TrueTime truth{std::clamp<Nanos>(word, 0, kMaxTime / 2)};
-    const MeshTime time = evidence.tie->time_line({truth, truth}).earliest;
-    if (time <= *evidence.latest + kShortestPause) return false;
-    least = std::min(least, time);
-    return true;
-  };
-  std::size_t words = evidence.pulse && shows_it(evidence.pulse->time.earliest) ? 1 : 0;
-  for (const Source& source : evidence.sources)
-    words += source.claim->truth && shows_it(source.claim->truth->bounds.earliest) ? 1U : 0U;
-  rounds_shown_ = words > evidence.doubted ? rounds_shown_ + 1 : 0;
-  return rounds_shown_ > (evidence.pulse ? kRoundsToTell : 0) ? std::optional(least) : std::nullopt;
+FeedSource feed_of(const Neighbour& neighbour) {
+  Reader in(neighbour.beacon.extra(BeaconExtra::feed_source));
+  return {in.word<std::uint32_t>(), in.word<std::uint32_t>()};
 }
 
-std::optional<MeshTime> PauseWatch::least(Counter now, const Ratings& ratings) const {
+std::optional<MeshTime> PauseWatch::told_by(const Neighbour& neighbour) const {
+  Reader in(neighbour.beacon.extra(BeaconExtra::paused));
+  const bool same_era = in.word<std::uint32_t>() == era_.check;
+  const MeshTime least{in.natural(kMaxTime / 2)};
+  return in.ok() && same_era ? std::optional(least) : std::nullopt;
+}
+
+std::optional<MeshTime> PauseWatch::shown_by(TrueTime passed, Counter at, const Held& held) const {
+  if (liars_ == 0 || !held.tie || !held.mark) return std::nullopt;
+  passed.ns = std::clamp<Nanos>(passed.ns, 0, kMaxTime / 2);
+  const MeshTime time = held.tie->time_line({passed, passed}).earliest;
+  const Nanos ahead = time - held.mark->cone(at, ratings_).latest;
+  return ahead > kShortestPause && !may_be_a_leap_second(passed, ahead) ? std::optional(time) : std::nullopt;
+}
+
+// Each word is a time that had passed when it came, so it rests on no link. Anchors are flagged for just such
+// a leap, so flagged neighbours count all the same.
+std::optional<MeshTime> PauseWatch::review(const std::optional<Pulse>& pulse,
+                                           const Neighbourhood& neighbourhood, const Held& held,
+                                           Counter now) const {
+  if (liars_ == 0 || !held.mark) return std::nullopt;
+  const Mark mark = *held.mark;
+  MeshTime least = MeshTime::never();
+  std::vector<FeedSource> words;
+  const auto add = [&](std::optional<MeshTime> time, Counter at, FeedSource source) {
+    if (!time) return;
+    words.push_back(source);
+    least = std::min(least, Mark{at, {*time, *time}}.cone(now, ratings_).earliest);
+  };
+  if (pulse) add(shown_by({pulse->time.earliest}, {pulse->reading}, held), {pulse->reading}, pulse->source);
+  for (const auto& neighbour : neighbourhood.all()) {
+    const Counter came = neighbour->renewed;
+    if (neighbour->vehicle || !neighbour->confirmed || now - came > kSourceWindow) continue;
+    const Claim& claim = neighbour->claim();
+    if (const auto told = told_by(*neighbour); told && *told > mark.cone(came, ratings_).latest) {
+      add(told, came, {});
+    } else if (const auto& truth = claim.truth) {
+      const TrueTime as_it_left{truth->bounds.earliest + claim.ahead - drift(claim.ahead, kTimelinePpb)};
+      add(shown_by(as_it_left, came, held), came, feed_of(*neighbour));
+    }
+  }
+  const auto families = feed_families(words);
+  std::size_t count = 0;
+  for (std::size_t word = 0; word < words.size(); ++word) count += families[word] == word ? 1U : 0U;
+  return count > liars_ ? std::optional(least) : std::nullopt;
+}
+
+std::optional<MeshTime> PauseWatch::least(Counter now) const {
   if (!least_ || now - least_->at > kSpreadsWithin) return std::nullopt;
-  return least_->cone(now, ratings).earliest - kShortestPause / 3;
+  return least_->cone(now, ratings_).earliest;
+}
+
+std::optional<BeaconExtra> PauseWatch::extra(Counter now) const {
+  if (!least_ || now - least_->at > kTellsFor) return std::nullopt;
+  Writer out;
+  out.word(era_.check);
+  out.natural(std::max<Nanos>(least_->cone(now, ratings_).earliest.ns, 0));
+  return BeaconExtra{BeaconExtra::paused, out.take()};
 }
 
 }  // namespace meshtime

@@ -2,37 +2,48 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
-#include "device/bounds/survey.h"
 #include "device/groups/lease/tie.h"
+#include "device/links/neighbourhood.h"
+#include "device/wire/news.h"
 
 namespace meshtime {
 
 class PauseWatch {
  public:
-  /// What a device knows in one round.
-  struct Evidence {
+  /// What a device knew of mesh time before this round.
+  struct Held {
     std::optional<Tie> tie;
-    std::optional<MeshTime> latest;  ///< Mesh time, by its counter.
-    std::optional<Pulse> pulse;
-    std::span<const Source> sources;
-    std::size_t doubted = 0;  ///< How many of those words may be false.
+    std::optional<Mark> mark;
   };
 
-  /// Call each round. If true time is further ahead than the tie allows, the least that mesh time must be.
-  std::optional<MeshTime> review(const Evidence& evidence);
-  /// It is about to say so, and nothing that it saves meanwhile would hold.
-  [[nodiscard]] bool is_shown() const { return rounds_shown_ > 0; }
+  PauseWatch(const MineRules& rules, bool vehicle, EraId era)
+      : ratings_(rules.ratings), liars_(liars_in_reach(rules, vehicle)), era_(tag_of(era)) {}
+
+  /// If that true time puts mesh time well past the mark, the least that it was at that reading.
+  [[nodiscard]] std::optional<MeshTime> shown_by(TrueTime passed, Counter at, const Held& held) const;
+  /// The same for now, if more than the liars show it, among its own feed and its neighbours.
+  [[nodiscard]] std::optional<MeshTime> review(const std::optional<Pulse>& pulse,
+                                               const Neighbourhood& neighbourhood, const Held& held,
+                                               Counter now) const;
   /// Until the news has spread, other devices go on with the time that stood still.
   void note(MeshTime least, Counter now) { least_ = {now, {least, least}}; }
-  void on_clock_fault() { *this = {}; }
+  void on_clock_fault() { least_.reset(); }
   /// Any earlier time is that one.
-  [[nodiscard]] std::optional<MeshTime> least(Counter now, const Ratings& ratings) const;
+  [[nodiscard]] std::optional<MeshTime> least(Counter now) const;
+  /// What to tell neighbours, which may hear no feed.
+  [[nodiscard]] std::optional<BeaconExtra> extra(Counter now) const;
 
  private:
-  std::int64_t rounds_shown_ = 0;
+  [[nodiscard]] std::optional<MeshTime> told_by(const Neighbour& neighbour) const;
+
+  Ratings ratings_;
+  std::size_t liars_;
+  EraTag era_;
   std::optional<Mark> least_;
 };
+
+/// Where that anchor says that its feed comes from.
+FeedSource feed_of(const Neighbour& neighbour);
 
 }  // namespace meshtime

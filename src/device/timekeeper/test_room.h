@@ -31,6 +31,7 @@ class TestRoom {
     Nanos feed_error = kFeedError;
     Nanos feed_caution = 0;  ///< How much more than its error its feed states.
     Nanos feed_ahead = 0;    ///< By how much its feed is wrong.
+    FeedSource feed_source;
     CounterBase counter_base;
     CalendarBase calendar_base;
   };
@@ -97,7 +98,8 @@ class TestRoom {
         nodes[device].keeper->on_feed(
             {counter(device),
              {kEpoch + now + nodes[device].feed_ahead + (random.below(2) == 0 ? most : -most)},
-             most + nodes[device].feed_caution});
+             most + nodes[device].feed_caution,
+             nodes[device].feed_source});
       }
     }
   }

@@ -6,13 +6,6 @@ namespace {
 // Devices that go by each other's word count up to this, a hop a round, before the last ceiling has passed.
 constexpr std::uint8_t kMostHops = 4;
 
-std::uint8_t hops_of(const Neighbour& neighbour) {
-  for (const BeaconExtra& extra : neighbour.beacon.extras) {
-    if (extra.kind == BeaconExtra::unsaved) return Reader(extra.body).byte();
-  }
-  return 0;
-}
-
 }  // namespace
 
 void TimeCover::review(const DurableState& durable, const Neighbourhood& neighbourhood,
@@ -20,7 +13,7 @@ void TimeCover::review(const DurableState& durable, const Neighbourhood& neighbo
   std::uint8_t nearest = kMostHops;
   for (const auto& neighbour : neighbourhood.all()) {
     if (neighbourhood.live(*neighbour, now) && !neighbour->flag && neighbour->group() != 0)
-      nearest = std::min(nearest, hops_of(*neighbour));
+      nearest = std::min(nearest, Reader(neighbour->beacon.extra(BeaconExtra::unsaved)).byte());
   }
   const bool failing = durable.is_failing(now);
   const bool covered = time && time <= durable.saved_ceiling();

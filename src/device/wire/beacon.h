@@ -80,7 +80,7 @@ struct BeaconTiming {
 /// A field that few beacons have. A device passes over any kind that it does not know, so a later release can
 /// add one.
 struct BeaconExtra {
-  enum Kind : std::uint8_t { dense_trails = 0, unsaved = 1, feed_source = 2 };
+  enum Kind : std::uint8_t { dense_trails = 0, unsaved = 1, feed_source = 2, paused = 3 };
   Kind kind = dense_trails;
   Bytes body;
 };
@@ -91,6 +91,11 @@ inline constexpr std::uint8_t kLastAttempt = 2;
 struct Beacon {
   [[nodiscard]] std::optional<Nanos> departure(Nanos attempt_gap) const {
     return attempt ? std::optional(claim.leaves() + *attempt * attempt_gap) : std::nullopt;
+  }
+  /// The body of its first extra of that kind. Empty if it has none.
+  [[nodiscard]] ByteView extra(BeaconExtra::Kind kind) const {
+    const auto found = std::ranges::find(extras, kind, &BeaconExtra::kind);
+    return found != extras.end() ? ByteView(found->body) : ByteView();
   }
 
   Claim claim;
