@@ -1,5 +1,7 @@
 #include "device/groups/lease/margin.h"
 
+#include "device/groups/lease/headroom.h"
+
 namespace meshtime {
 namespace {
 
@@ -7,23 +9,28 @@ constexpr std::int64_t kUsualFramesPerKs = 2'000;
 constexpr Nanos kLargestMargin = Nanos{1} << 49U;
 
 /// How far the later time may be below the reach of the earlier one, and how far above it.
-std::array<Nanos, 2> shortfall(const Band& earlier, const Band& later, Counter at, const Ratings& ratings) {
+std::array<Nanos, 2> shortfall(const Band& earlier, const Band& later, Counter at, const Ratings& ratings,
+                               Headroom headroom) {
   // Once the lease has ended, mesh time is free to gain or lose this much.
   const Nanos free = std::max<Nanos>(at - earlier.span.latest, 0);
-  const Nanos room = std::max<Nanos>(drift(free, steering_limit(ratings)) - 1, 0);
+  const auto room = [&](std::int64_t more_ppb) {
+    return std::max<Nanos>(drift(free, steering_limit(ratings) + more_ppb) - 1, 0);
+  };
   const Interval<MeshTime> held = earlier.at(at);
   const Interval<MeshTime> wanted = later.at(at);
-  return {held.latest + free - room - wanted.earliest, wanted.latest - (held.earliest + free + room)};
+  return {held.latest + free - room(headroom.above_ppb) - wanted.earliest,
+          wanted.latest - (held.earliest + free + room(headroom.below_ppb))};
 }
 
 // When the group's time comes within reach, if it does by `span` after the lease. It then stays so, as it
 // keeps to the limit on its rate.
-MeshTime within_reach_from(const Band& earlier, const Footing& group, Interval<Counter> lease, Nanos span) {
+MeshTime within_reach_from(const Band& earlier, const Footing& group, Interval<Counter> lease, Nanos span,
+                           Headroom headroom) {
   const Ratings& ratings = group.bearing->rules.ratings;
   const auto closing = course_until(group, lease.earliest, lease.latest + span);
   if (!closing) return MeshTime::never();
-  const auto first = shortfall(earlier, *closing, lease.latest, ratings);
-  const auto last = shortfall(earlier, *closing, lease.latest + span, ratings);
+  const auto first = shortfall(earlier, *closing, lease.latest, ratings, headroom);
+  const auto last = shortfall(earlier, *closing, lease.latest + span, ratings, headroom);
   Nanos wait = 0;
   for (std::size_t side = 0; side < first.size(); ++side) {
     if (first[side] > 0 && last[side] >= 0) return MeshTime::never();
@@ -49,15 +56,20 @@ std::optional<Band> course_until(const Footing& group, Counter now, Counter ends
   return Footing{group.datum, {group.bearing, &fixed}}.band({now, ends});
 }
 
-std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Counter now) {
+std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, const Bearing* truth,
+                                 Counter now) {
   const Ratings& ratings = group.bearing->rules.ratings;
   const Counter ends = std::max(now, earlier.course.span.latest);
   const auto held = course_until(group, now, ends);
   if (!held) return std::nullopt;
 
+  // Mesh time is held to true time, so a counter that is near one end of its rating may count on the other.
+  const Headroom headroom = headroom_within(
+      std::max(now - earlier.course.span.latest, ends - now + 2 * kSegment), *group.bearing, truth, now);
   Nanos margin = 0;
   for (const Counter at : {now, ends}) {
-    for (const Nanos gap : shortfall(earlier.course, *held, at, ratings)) margin = std::max(margin, gap);
+    for (const Nanos gap : shortfall(earlier.course, *held, at, ratings, headroom))
+      margin = std::max(margin, gap);
   }
   if (margin > kLargestMargin) return std::nullopt;
   Grant grant{.margin = divide_up(margin, kMicrosecond) * kMicrosecond,
@@ -69,7 +81,7 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Co
   // The further ahead the group's time is bounded, the more loosely, so the shortest wait is tried first.
   for (const Nanos span : {kSecond, kSegment / 4, kSegment, 2 * kSegment}) {
     if (grant.exact_from == MeshTime::never())
-      grant.exact_from = within_reach_from(earlier.course, group, {now, ends}, span);
+      grant.exact_from = within_reach_from(earlier.course, group, {now, ends}, span, headroom);
   }
   return grant;
 }
@@ -80,7 +92,8 @@ std::optional<Counter> joined_until(const Mark& mesh_time, const Footing& group,
   const Ratings& ratings = group.bearing->rules.ratings;
   const auto wanted = course_until(group, now, now);
   if (!wanted) return std::nullopt;
-  const auto gaps = shortfall(mesh_time.band({mesh_time.at, mesh_time.at}, ratings), *wanted, now, ratings);
+  const auto gaps =
+      shortfall(mesh_time.band({mesh_time.at, mesh_time.at}, ratings), *wanted, now, ratings, {});
   const Nanos spare = -std::max(gaps[0], gaps[1]);
   if (spare <= 0) return std::nullopt;
   return mesh_time.at + scale_down(spare, kSecond, widening_rate(ratings) + steering_limit(ratings) + kPpm);

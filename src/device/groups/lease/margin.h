@@ -22,8 +22,9 @@ Bearing as_of(const Bearing& bearing, Counter now);
 /// The group's time from now until `ends`, by such a bearing.
 std::optional<Band> course_until(const Footing& group, Counter now, Counter ends);
 /// The terms on which `group` may have a lease from `now` on. Absent if its time is not bounded. `until` is
-/// left for the caller.
-std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Counter now);
+/// left for the caller. `truth` may be null.
+std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, const Bearing* truth,
+                                 Counter now);
 /// Given bounds on mesh time, the group's is now within reach of every lease that had ended by this reading.
 std::optional<Counter> joined_until(const Mark& mesh_time, const Footing& group, Counter now);
 /// Terms that satisfy both.

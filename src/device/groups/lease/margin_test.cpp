@@ -19,14 +19,28 @@ struct HandOver {
     const auto course = first.footing(own, earlier.from)
                             .band({{own.reading(earlier.from)}, {own.reading(earlier.ends()) + own.tick}});
     later = {&second, earlier.from + wait};
-    auto grant = course ? terms_after({1, earlier.grant.until, *course, unanchored},
-                                      second.footing(own, later.from), {own.reading(later.from)})
-                        : std::nullopt;
+    const Bearing truth = true_time(later.from);
+    auto grant =
+        course ? terms_after({1, earlier.grant.until, *course, unanchored}, second.footing(own, later.from),
+                             fed ? &truth : nullptr, {own.reading(later.from)})
+               : std::nullopt;
     later.grant = grant.value_or(Grant{});
     later.grant.until = lease_end(second, later.from);
     return grant;
   }
 
+  [[nodiscard]] Bearing true_time(Exact when) const {
+    const auto sample = [&](Exact at) {
+      const Nanos reading = own.reading(at);
+      const Nanos time = std::llround(own.when(reading));
+      return Sample{reading, {time - kMicrosecond, time + kMicrosecond}};
+    };
+    const Sample now = sample(when);
+    return {first.rules,           Viewpoint{.rules = first.rules}.freedom(), {}, now.x, {now.y},
+            {sample(when - 30e9L)}};
+  }
+
+  bool fed = false;
   Random random;
   TestGroup first;
   TestGroup second;
@@ -46,6 +60,7 @@ TEST(Margin, JoinsAnyTwoGroupsOnExtremeClocks) {
                         .wild = random.below(2) == 0};
     };
     HandOver change(seed, course(), course(), {some_ratings(static_cast<int>(seed))});
+    change.fed = random.below(2) == 0;
     ASSERT_TRUE(change.terms(random.below(150 * kSecond))) << seed;
     ASSERT_TRUE(joined(change.earlier, change.later)) << seed;
     const MeshTime exact_from = change.later.grant.exact_from;
@@ -68,6 +83,17 @@ TEST(Margin, NoneIsNeededOnceTheGapCouldHaveBeenSlewed) {
   ASSERT_TRUE(change.terms(80 * kSecond));
   EXPECT_GT(change.later.grant.margin, 0);
   EXPECT_EQ(change.terms(130 * kSecond), (Grant{.exact_from = {}}));
+}
+
+TEST(Margin, ClosesAsFastForAVoterAtEitherEndOfItsRating) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    const Nanos gap = (seed % 2 == 0 ? 30 : -30) * kMillisecond;
+    HandOver change(seed, {}, {.ahead = TestCourse{}.ahead + gap}, {{.offset_ppb = 200 * kPpm}});
+    change.own = {.ppb = seed % 4 < 2 ? 190e3L : -190e3L};
+    change.fed = true;
+    ASSERT_EQ(change.terms(160 * kSecond), (Grant{.exact_from = {}})) << seed;
+    ASSERT_TRUE(joined(change.earlier, change.later)) << seed;
+  }
 }
 
 TEST(Margin, ALeaseThatMayAdmitAnAnchorIsRememberedWhileItRuns) {

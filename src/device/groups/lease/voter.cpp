@@ -131,7 +131,8 @@ Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Ground
   const bool unanchored = forgotten_ && forgotten_->saved && forgotten_->saved->unanchored;
   std::optional<Grant> best;
   for (const Band& band : bounds_on_forgotten(grounds, now)) {
-    const auto terms = terms_after({.course = band, .unanchored = unanchored}, group, now);
+    const auto terms =
+        terms_after({.course = band, .unanchored = unanchored}, group, grounds.truth.get(), now);
     if (terms &&
         (!best || std::pair(terms->exact_from, terms->margin) < std::pair(best->exact_from, best->margin))) {
       best = terms;
@@ -166,7 +167,7 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
   if (!offer.settled() && forgotten_) bound_until = forgotten_->ended;
   for (const Pledge& earlier : pledges_) {
     if (earlier.group == group.group()) continue;
-    auto terms = terms_after(earlier, group, now);
+    auto terms = terms_after(earlier, group, grounds.truth.get(), now);
     if (!terms) return {Obstacle::other_time};
     if (terms->exact_from == MeshTime{}) continue;
     terms->until = until;
