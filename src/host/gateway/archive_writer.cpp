@@ -98,6 +98,8 @@ void ArchiveWriter::keep_up() {
 }
 
 void ArchiveWriter::look_for_stall() {
+  // A pause of the whole daemon says nothing of the disk.
+  if (host_now() - std::exchange(looked_, host_now()) > kLongestStep / 2 && !stalled_) progress_ = host_now();
   if (const auto time = port_.device().answer(platform_.now()).time) time_ = *time;
   const bool stalled = host_now() - progress_.load() > kLongestStep;
   if (std::exchange(stalled_, stalled) == stalled) return;
@@ -108,8 +110,9 @@ void ArchiveWriter::look_for_stall() {
 void ArchiveWriter::show_state() {
   trouble_ = stalled_ ? fmt::format("records wait in the mine, as the disk of {} has stalled", path_.string())
                       : told_;
-  port_.device().set_cable(up_ && !stalled_, platform_.now());
+  // In this order, as the second may send the only advert that is passed on.
   port_.device().set_archive_faulty(!trouble_.empty());
+  port_.device().set_cable(up_ && !stalled_, platform_.now());
 }
 
 void ArchiveWriter::add(ArchiveBatch batch) {
