@@ -48,6 +48,18 @@ void require_no_old_daemon(const fs::path& folder) {
       "the running daemon refuses this command, as one of an earlier release does: restart it first");
 }
 
+// Away from the mine, nothing has checked the clock that dated it.
+void require_no_leap(const fs::path& folder, const Roster& roster) {
+  const auto daemon = roster.era().number > 0 ? RunningDevice::find(folder, roster) : nullptr;
+  const auto lead = daemon ? daemon->lead_of(roster.era().date) : std::nullopt;
+  if (!lead || daemon->roster()->era().number >= roster.era().number) return;
+  throw BadInput(fmt::format(
+      "nothing is installed, as its new era is dated {}, which is {} s ahead of this device's time. "
+      "That could never be taken back. Set the authority's clock and sign another era, "
+      "or if the date is right, add --era-ahead",
+      zone().format(roster.era().date.ns), *lead / kSecond));
+}
+
 int run_install(const Arguments& arguments) {
   const fs::path folder = arguments.device();
   const RosterPtr roster = load_roster(arguments.text("ROSTER"));
@@ -60,6 +72,7 @@ int run_install(const Arguments& arguments) {
   if (!device)
     throw BadInput(fmt::format("this device's key, {}, is not in that roster: enrol it first", to_hex(key)));
   require_no_old_daemon(folder);
+  if (!arguments.has("--era-ahead")) require_no_leap(folder, *roster);
   const bool was_asking = is_asking_to_join(folder);
   update_folder(folder, *roster);
   const std::uint32_t saved = load_roster(folder / kRosterFile)->version();
@@ -91,7 +104,8 @@ void add_roster_device_commands(Commands& commands) {
       {"roster install",
        "On a device: take a roster. A running daemon spreads it to the whole mine",
        {{"ROSTER", Parameter::required, "A copy of the mine's roster file"},
-        {"--authority", Parameter::optional, "Refuse a roster that this public key did not sign"}},
+        {"--authority", Parameter::optional, "Refuse a roster that this public key did not sign"},
+        {"--era-ahead", Parameter::flag, "Take a new era that is dated ahead of the running device's time"}},
        run_install});
 }
 

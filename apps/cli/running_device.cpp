@@ -119,6 +119,16 @@ TrueTime RunningDevice::correct(TrueTime time) {
   return proven ? std::clamp(time, proven->earliest, proven->latest) : time;
 }
 
+// After a blackout, a group's time is the middle of its devices' calendars.
+std::optional<Nanos> RunningDevice::lead_of(TrueTime date) {
+  const Answer answer = now();
+  const auto& kept = answer.interval ? answer.interval : answer.group_interval;
+  const Nanos lead = answer.true_interval ? date - answer.true_interval->latest
+                     : kept               ? date.ns - kept->latest.ns
+                                          : 0;
+  return lead >= 60 * kSecond ? std::optional(lead) : std::nullopt;
+}
+
 Bytes RunningDevice::stamp(const Digest& digest) {
   return call<ipc::Stamped>(ipc::Stamp{{{.digest = digest, .label = "roster seats"}}}).record;
 }

@@ -32,6 +32,8 @@ class RunningDevice {
   [[nodiscard]] Answer now();
   /// `time`, moved into its bounds on true time if it has any.
   [[nodiscard]] TrueTime correct(TrueTime time);
+  /// How far an era of that date is ahead of its true time, or else its own, if that is over a minute.
+  [[nodiscard]] std::optional<Nanos> lead_of(TrueTime date);
   /// A fresh record, or nothing if it cannot stamp just now.
   Bytes stamp(const Digest& digest);
 

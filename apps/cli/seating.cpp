@@ -107,18 +107,16 @@ void Seating::tell(const std::string& progress) const {
   (void)std::fflush(stdout);
 }
 
-// After a blackout, a group's time is the middle of its devices' calendars.
 void Seating::require_no_leap(TrueTime date) {
-  const Answer now = device_ ? device_->now() : Answer{};
-  const auto& kept = now.interval ? now.interval : now.group_interval;
-  if (now.true_interval || !kept || date.ns - kept->latest.ns < kHarmlessError) return;
+  const auto lead = device_ ? device_->lead_of(date) : std::nullopt;
+  if (!lead || device_->now().true_interval) return;
   throw BadInput(
       fmt::format("nothing is signed, as this computer's clock says {}, which is {} s ahead of the devices' "
                   "own, and no feed "
                   "shows which is right. An era that is dated too late can never be taken back. Set this "
                   "clock, or if it is "
                   "right, repeat its time with --date",
-                  zone().format(date.ns), (date.ns - kept->latest.ns) / kSecond));
+                  zone().format(date.ns), *lead / kSecond));
 }
 
 /// The stated date, moved into what the mine can prove of true time.

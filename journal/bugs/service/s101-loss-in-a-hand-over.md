@@ -20,7 +20,19 @@ As in [S46](s46-slow-narrowing-at-default-ratings.md), such a margin closes by o
 
 ## Fix
 
-Open. Two cures were built, and undone. These are the seconds over 1 ms, summed over 20 seeds, and the seeds with over 120. The second set is of the same seeds, after changes to the radio had shifted their draws.
+Mesh time may move at 475 ppm of true time. A voter counted on only 275 ppm of its own counter, in case that was at the far end of its rating. If it was at the near end, the margin closed at 75 ppm, and a quorum waits for its slowest.
+It now counts on as much more as the members' counters and true time prove of its rate, less the shocks and wander of the whole span. No format changes, and nothing is slower.
+
+| the case's 40 seeds | seconds over 1 ms, summed | worst | widest |
+| --- | --- | --- | --- |
+| before | 2,455 | over 120, at the run's end | 14 ms |
+| after | 1,345 | 71 | 14 ms |
+
+With no feed, a voter gains only up to the members' rates. Killing all daemons at once, and the rough radio below, were not measured again.
+
+### What failed
+
+Two earlier cures narrowed the pledges, and were undone. These are the seconds over 1 ms, summed over 20 seeds, and the seeds with over 120. The second set is of the same seeds, after changes to the radio had shifted their draws.
 
 | cure | first set | second set |
 | --- | --- | --- |
@@ -29,10 +41,10 @@ Open. Two cures were built, and undone. These are the seconds over 1 ms, summed 
 | Under 35 rounds | 1,429 s, 2 seeds | |
 | The first, and every voter waits up to 5 s for a young group's last line | 1,378 s, 1 seed, of 171 s | |
 
-Each mends the seeds that it was made for, and others take their place. What is slow is the closing, which the limit of 500 ppm sets.
+Each mends the seeds that it was made for, and others take their place. What is slow is the closing, which was wrongly put down to the limit of 500 ppm.
 
 Sweep seed 36000939 is of the same kind: hand-overs in a fast slew, on one channel, left 40 ms, and it closed by 0.1 ms a second. Ten other seeds of its scenario were never over 5 ms after their first 100 s.
 
 ## Test
 
-Open: `tests/bugs/time/loss_in_a_hand_over.py`
+`tests/bugs/time/loss_in_a_hand_over.py`, `Margin.ClosesAsFast*`, and for safety `Margin.JoinsAnyTwoGroupsOnExtremeClocks`

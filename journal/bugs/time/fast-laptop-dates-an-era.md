@@ -13,7 +13,7 @@ Only feeds checked the date.
 ## Fix
 
 The running device's time does too, or its group's, which is the middle of the calendars. A lead of over a minute needs `--date`.
-An era that is signed away from the mine is still unchecked: a device cannot tell it from the cure for too early a start.
+An era that is signed away from the mine meets the same check in `roster install`, and needs `--era-ahead`. A device that is stopped or has no time cannot check it.
 
 ## Cost
 
@@ -21,4 +21,4 @@ A mine with no feed that began too early now needs `--date`.
 
 ## Test
 
-`suspects/fast_laptop_unanchors_the_mine_for_good.py`
+`suspects/fast_laptop_unanchors_the_mine_for_good.py`, `time/era_from_a_fast_laptop_is_refused.py`

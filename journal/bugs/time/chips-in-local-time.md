@@ -1,0 +1,18 @@
+# Chips in local time look like a pause
+
+Found by an independent tester of the time's fixes (a model). The first three came of the fixes for [pauses](chips-show-a-pause.md) and [shutdowns](t453-chips-set-at-shutdown.md).
+
+| how it showed | cause | test, in `time/` |
+| --- | --- | --- |
+| A correction of 3 s moved the time by as much | A chip an hour from the date was never taken to have been set | `chip_in_local_time_shifts_the_time.py` |
+| Summer time ended a mine's time | The same | `unrated_chip_ends_the_time.py` |
+| A clean reboot left no time | A shutdown might have set the chip back an hour | `clean_reboot_loses_the_time.py` |
+| Eight pauses of 0.5 s left a gap 4 s short | Only one leap of a second counted | `short_pauses_add_up_beside_rated_chips.py` |
+
+## Fix
+
+A chip is on its host's date if it is so in any zone. One that is just as far from the date after a reboot as before was not set. A rated chip that has gained a tick on the counter, and is off the date, shows a pause. An unrated one may simply drift so far.
+
+## Cost
+
+No chip shows a pause that is within two seconds of a multiple of 15 minutes, up to 14 hours. That is one long pause in 300, and the seeded test no longer draws those. It gains 300 hosts in other zones.
