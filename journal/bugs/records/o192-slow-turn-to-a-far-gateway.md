@@ -12,7 +12,7 @@ A device that turns from its nearest gateway first rests for 38 s, as cables fai
 
 ## Fix
 
-The rest is taken only if the nearest gateway has said that it takes no records. Both seeds then gave 100%, and the slowest hundredth took 104 s, not 122 and 127.
+In part. The rest is taken only if the nearest gateway has said that it takes no records. Both seeds then gave 100%, and the slowest hundredth took 104 s, not 122 and 127. A later build gave 99.5%, so the bug stays open. The case now fails outright under 96%.
 
 Letting ordinary stamps take the way that an alarm's call finds was not tried, as anybody can make up a call.
 
