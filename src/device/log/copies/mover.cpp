@@ -14,6 +14,8 @@ constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLookForAWayEvery = 3 * kSecond;
 /// Neighbours repeat their adverts for a device that has started.
 constexpr Nanos kGatewaysAreHeardIn = 12 * kSecond;
+/// Gateways notice a cut in their cable, and say so in their next round.
+constexpr Nanos kCutsAreHeardIn = kHealthPeriod * 3 / 2;
 constexpr Nanos kLongestRest = 600 * kSecond;
 /// A liar can make up any number of logs, so a turn looks at only about this many of one issuer's.
 constexpr std::ptrdiff_t kLogsOfAnIssuerPerTurn = 16;
@@ -181,6 +183,10 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
     RangeSet taken = state.urgent & state.archived();
     if (!taken.empty() && context_.now - birth_of(log, taken.end() - 1) < kGoneAfter)
       taken = taken - at_one_gateway(state);
+    // Both that have it may just have lost their cable to the rest.
+    while (context_.has_many_gateways() && is_current(log) && !taken.empty() &&
+           context_.now - birth_of(log, taken.end() - 1) < kCutsAreHeardIn)
+      taken.remove({taken.end() - 1, taken.end()});
     if (archives_.lacking(state, taken).empty()) store_.end_urgency(log, taken);
   }
   const LogStanding stands = standing_of(log);
@@ -221,7 +227,11 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   if (rule.priority != Priority::alarms)
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
   places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
-  if (rule.to == To::each_gateway) return places;
+  if (const LogState& state = store_.state(log); rule.to == To::each_gateway) {
+    // Those that only wait for news of a cut must not stand before others.
+    const RangeSet twice = places & held_twice(state.copies, Copy::Kind::archive);
+    return !twice.empty() && archives_.lacking(state, twice).empty() ? places - twice : places;
+  }
   // An heir first learns whether the archives have its entries, as they mostly do.
   if (!upload)
     return own || !around.gateway_flows || watch_.takes_at(log, false).is_set() ? places : RangeSet();
@@ -325,7 +335,13 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   Debt debt{whole.log, whole.places - alarms.sent};
   // Those that no gateway has must not wait for one that is slow to take the rest.
   if (const RangeSet unheard = debt.places - state.archived(); !unheard.empty()) debt.places = unheard;
-  if (!by_lifeline) {
+  if (!by_lifeline && archives_.first() == nullptr) {
+    route = archives_.failed_archive(alarms.turn);
+    if (route == nullptr || (debt.places - state.archived()).empty()) return;
+    // None of them will be taken, so old ones must not stand before the rest for ever.
+    const RangeSet unshown = debt.places - alarms.shown;
+    debt.places = unshown.empty() ? RangeSet(debt.places.end() - 1, debt.places.end()) : unshown;
+  } else if (!by_lifeline) {
     const std::vector<const net::Route*> routes = archives_.lacking(state, debt.places);
     if (routes.empty()) return;
     const bool has_just_failed = !alarms.failed.empty() && routes[0]->advert.gateway == alarms.failed.back();
@@ -335,10 +351,16 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   if (bytes == 0) return;
   alarms.sent_to = route->advert.gateway;
   debt.places = state.not_at(alarms.sent_to, debt.places);
-  const Nanos wait = archives_.send_alarm(
-      job_for(rule, debt, bytes), *route, alarms.turn,
-      [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
-  alarms.sent = alarms.sent | debt.places;
+  const bool only_shows = !route->advert.archiving;
+  const Nanos wait = archives_.send_alarm(job_for(rule, debt, bytes), *route, alarms.turn,
+                                          [this, log = debt.log, only_shows](const Archives::Result& result) {
+                                            if (const auto owed = indebted_.find(log);
+                                                only_shows && result.turned_back && owed != indebted_.end())
+                                              owed->second.alarms.shown =
+                                                  owed->second.alarms.shown | result.sent;
+                                            on_upload(log, result);
+                                          });
+  alarms.sent = alarms.sent | (only_shows ? whole : debt).places;
   alarms.again_at.no_later_than(context_.now +
                                 std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);

@@ -107,6 +107,11 @@ std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std
     table.add(context_.self(), health, context_.now);
     if (health.status == Status::synchronized) date_rounds(date(), health);
     greet_peers();
+    // Alarms wait for this news. Relays allow a gateway one such extra round now and then.
+    if (peers.archiving && peers.side() != side_ && context_.now >= may_tell_side_at_) {
+      may_tell_side_at_ = context_.now + 3 * kHealthPeriod;
+      round_at_ = context_.now;
+    }
     peers.tell_all(table.take_news());
   }
   return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;
@@ -133,6 +138,8 @@ Advert Gateway::begin_round(Nanos date, const Health& own) {
                                       : static_cast<std::uint8_t>(std::min<int>(deepest + 4, kUsualDepth)),
                 .edition = peers.joint_edition()};
   if (peers.archiving) advert.missing = missing_.next_round(advert.edition);
+  side_ = peers.archiving ? peers.side() : 0;
+  if (side_ != 0) advert.later = {0, side_};
   if (failed) advert.later = {1};
   // The chain's start comes from a signature that is never shown, so nobody else can work it out.
   Writer secret;
