@@ -21,3 +21,7 @@ It looks at about 16 of one issuer's, drawn by lot.
 ## Cost
 
 A lost issuer with hundreds of exposed logs is cleared more slowly.
+
+## Reopened
+
+The case then passed in two whole runs of the tests, and failed in a third, on a quiet machine, at 47% of a core. So some other cost still grows with the number of logs.
