@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from meshtime import Stamp
-from rig import Mine, until
+from rig import Mine
 from rig.inquiry import meshtime_run
 
 OTHERS, HOLDERS, ISSUER = range(5), (5, 6), 7
@@ -27,7 +27,7 @@ def play(folder: Path, between: Callable[[Path], object] = lambda _: None) -> tu
     mine.heal()
     between(archive)
     mine.start(ISSUER)
-    until(lambda: all(mine.client(each).now().group_interval for each in (0, ISSUER)), "a time")
+    mine.settle()
     alarm, = mine.stamp(0, "alarm")
     time.sleep(2)
     retry, = mine.stamp(ISSUER, "shot", keyed=True)

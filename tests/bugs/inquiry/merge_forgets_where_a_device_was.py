@@ -9,6 +9,7 @@ import shutil
 import time
 from pathlib import Path
 
+from meshtime import Event
 from rig import Mine, require, text
 from rig.fleet import change, spread
 from rig.inquiry import CONTROL, collected, meshtime_run, timeline
@@ -32,8 +33,10 @@ def case(folder: Path) -> None:
     change(mine, 0, *site(SENSOR, "level-3", 5))
     spread(mine)
     time.sleep(2)
-    blast, = mine.stamp(1, "blast")
-    mine.stamp(SENSOR, "gas alarm")
+    box, sensor = mine.client(1), mine.client(SENSOR)
+    fired, sensed = box.capture(), sensor.capture()  # Within a second, however long a stamp takes.
+    blast = box.stamp(Event.of(b"blast", at=fired, label="blast"))
+    sensor.stamp(Event.of(b"gas alarm", at=sensed, label="gas alarm"))
     time.sleep(2)
     change(mine, 0, *site(SENSOR, "level-5", 500))
     archive = collected(mine)
