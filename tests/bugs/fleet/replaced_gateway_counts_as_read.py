@@ -4,10 +4,13 @@ Right: the buried archive was never read, so the audit still says INCOMPLETE.
 With CONTROL=1, the gateway is not replaced.
 """
 
+import time
 from pathlib import Path
 
 from rig import Mine, archived, ask, must, require, text, until
 from rig.units import CONTROL, add_spare, replace
+
+OLDEST_NOTE_S = 30  # A gateway counts as read for this long after its last note.
 
 
 def case(folder: Path) -> None:
@@ -21,6 +24,7 @@ def case(folder: Path) -> None:
     mine.stamp(1, "shot")
     until(lambda: "roof cracks" in archived(mine.archives[6]) and "shot" in archived(mine.archives[0]), "the archives")
     mine.stop(4, 5, 6)
+    time.sleep(OLDEST_NOTE_S + 1)
     sources = [mine.archives[0]]
     if not CONTROL:
         replace(mine, 6, unit, gateway=0)
