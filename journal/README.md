@@ -98,6 +98,7 @@ bugs. `scripts/documents.py` writes this index.
 - [Auditing and tracing from an archive](archive/auditing-an-archive.md)
 - [Checking a bundle by making it again](archive/checking-a-bundle.md)
 - [Comparing times only on a scale that they share](archive/decision-shared-timescales.md)
+- [Drawn histories of an archive](archive/drawn-histories.md)
 - [Giving records up](archive/retention.md)
 - [Narrowing stamps after a split](archive/narrowing-by-notes.md)
 - [Nearness goes by surveyed links](archive/surveyed-neighbourhoods.md)
@@ -181,4 +182,5 @@ bugs. `scripts/documents.py` writes this index.
 - [The target on real machines](lab/the-target-on-real-machines.md)
 - [Two thousand new seeds on 0.5](lab/two-thousand-seeds.md)
 - [What random mines found](lab/random-mines.md)
+- [What the fixes of 0.6 cost](lab/what-the-fixes-of-0.6-cost.md)
 - [Where the simulator's time goes](lab/simulator-speed.md)
