@@ -5,6 +5,7 @@ Exits 1 if a promise is broken, or if a check had nothing to judge.
 
 import argparse
 import pickle
+import re
 import sys
 import tempfile
 from collections import Counter
@@ -63,14 +64,17 @@ def play(options: argparse.Namespace, folder: Path) -> Seen:
     return seen
 
 
-def judge(seen: Seen) -> bool:
+def judge(seen: Seen, known: list[str]) -> bool:
     found, counts = verdicts.breaches(seen), verdicts.counts(seen)
     for kind, count in Counter(breach.kind for breach in found).items():
         print(f"BROKEN: {kind}, {count} times")
         for breach in [breach for breach in found if breach.kind == kind][:SHOWN]:
             print(f"  {breach.evidence[:2000]}")
     print(f"The mine started at {seen.zero}. Judged: {counts}")
-    return not found and all(counts.values())
+    unknown = [each for each in found if not any(re.match(bug, f"{each.kind}: {each.evidence}") for bug in known)]
+    if found and not unknown:
+        print("It fails only as open bugs are known to make it.")
+    return not unknown and all(counts.values())
 
 
 def main() -> int:
@@ -83,13 +87,14 @@ def main() -> int:
     parser.add_argument("--only", nargs="*", choices=KINDS, default=KINDS, help="keep only these kinds of fault")
     parser.add_argument("--with", dest="twists", nargs="*", choices=TWISTS, default=(), help="add these to the mine")
     parser.add_argument("--keep", type=Path, help="a folder for the disks and the record; an old one is judged again")
+    parser.add_argument("--known", nargs="*", default=[], help="patterns for the `KIND: EVIDENCE` of open bugs")
     options = parser.parse_args()
     if not options.sleeping and set(options.twists) & set(LAB_TWISTS):
         parser.error(f"{' and '.join(LAB_TWISTS)} need --sleeping")
     if options.keep and (options.keep / "seen.pickle").exists():
-        return int(not judge(pickle.loads((options.keep / "seen.pickle").read_bytes())))
+        return int(not judge(pickle.loads((options.keep / "seen.pickle").read_bytes()), options.known))
     with tempfile.TemporaryDirectory(prefix="meshtime-") as folder:
-        return int(not judge(play(options, (options.keep or Path(folder)).resolve())))
+        return int(not judge(play(options, (options.keep or Path(folder)).resolve()), options.known))
 
 
 if __name__ == "__main__":
