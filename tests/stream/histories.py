@@ -25,7 +25,7 @@ from rig import Mine, require, run
 from rig.archives import PAGE, bad_sector, own_cache, timeline
 from rig.volatile_disks import Disk, power_off
 
-SEEDS = [int(each) for each in os.environ.get("SEEDS", "2 5 6").split()]
+SEEDS = [int(each) for each in os.environ.get("SEEDS", "1 2 3 5 6").split()]
 STEPS = int(os.environ.get("STEPS", "50"))
 LOSSES = ["none", "names", "ordered", "any", "sectors"]
 
