@@ -25,6 +25,9 @@ set(files
     crypto_sign/ed25519/sign_ed25519.c crypto_verify/sodium/verify.c sodium/codecs.c sodium/utils.c)
 list(TRANSFORM files PREPEND ${sodium}/)
 add_library(sodium OBJECT ${files})
+# The link drops what the core never uses. It must not see into wiping, or into comparing in constant time.
+list(FILTER files EXCLUDE REGEX "/(utils|verify)\\.c$")
+set_source_files_properties(${files} PROPERTIES COMPILE_OPTIONS -flto)
 target_compile_definitions(sodium PRIVATE CONFIGURED NATIVE_LITTLE_ENDIAN HAVE_INLINE_ASM)
 target_include_directories(sodium SYSTEM PUBLIC
   ${sodium}/include ${sodium}/include/sodium ${PROJECT_BINARY_DIR}/include ${PROJECT_BINARY_DIR}/include/sodium)
