@@ -32,13 +32,12 @@ bool has_a_slow_radio(const Trial& trial) {
 }
 
 /// Late stamps on a slow radio are an open bug, which may show in two trials, and one in ten. None may be
-/// `stuck`. On a fast radio they are another, R221, which may show only in the trial that is named.
-void expect_to_pass(const std::vector<Trial>& trials, std::string_view shows_r221 = {}) {
+/// `stuck`.
+void expect_to_pass(const std::vector<Trial>& trials) {
   std::size_t late = 0;
   for (TrialResult& result : run_all(trials)) {
     late += std::erase_if(result.failures, [&](const std::string& failure) {
-      return failure.starts_with("not_clear") &&
-             (has_a_slow_radio(result.trial) || (!shows_r221.empty() && name_of(result.trial) == shows_r221));
+      return failure.starts_with("not_clear") && has_a_slow_radio(result.trial);
     });
     EXPECT_THAT(result.failures, testing::IsEmpty()) << name_of(result.trial);
   }
@@ -82,9 +81,7 @@ void assert_stamps_get_clear(std::initializer_list<std::uint64_t> seeds) {
   }
 }
 
-TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) {
-  expect_to_pass(on_one_channel(kFixedSeeds, false), "seed = 120");
-}
+TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(on_one_channel(kFixedSeeds, false)); }
 
 TEST(Sweep, MinesWithChannelsKeepEveryPromiseAndMend) {
   const std::vector<Trial> trials = with_channels();
