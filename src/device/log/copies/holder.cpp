@@ -35,9 +35,13 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   if (!request) return std::nullopt;
   const bool along = packet.heading.rule == net::Heading::Rule::along;
   const bool dated = must_be_fresh(*request, along && packet.behind.size() > 1);
+  const bool recent = must_be_recent(*request);
+  // Neither this epoch nor the last is ever the one that does not age.
+  if (recent) base += static_cast<std::uint64_t>(context_.now.ns / kRecentEpoch) + 2;
   const bool proven =
       packet.behind.empty() ||
-      seals_.is_proven(sender, packet, dated ? std::optional(base) : std::nullopt, request->wants_receipt);
+      seals_.is_proven(sender, packet, dated ? std::optional(base) : std::nullopt, request->wants_receipt) ||
+      (recent && seals_.is_proven(sender, packet, base - 1, false));
   if (dated && !proven && !packet.later.empty()) {
     Writer out = start_reply(Reply::stale);
     out.word(seals_.epoch(base));

@@ -405,9 +405,11 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                                      inventory = notice == nullptr](const Replicator::Outcome& outcome) {
     contact.asking = false;
     look_at_ = context_.now;
+    contact.was_stale = !contact.was_stale && outcome.end == Replicator::Outcome::End::stale;
     if (const Statement* said = outcome.by(key.second)) return on_answer(key, *said, inventory);
     contact.to_tell = contact.to_tell || tells;
-    on_silence(key);
+    contact.ask_at = context_.now;
+    if (!contact.was_stale) on_silence(key);
   });
 }
 

@@ -99,6 +99,8 @@ class HolderWatch {
     /// Once for each notice that it was told of in vain. It keeps copies that it cannot link to a
     /// collector's.
     std::vector<Digest> unheeded;
+    bool was_stale =
+        false;           ///< So the last question ended. Anybody can forge that, so the next is a silence.
     bool again = false;  ///< It was doubted between two pages.
   };
   using Key = std::pair<Copy::Kind, DeviceId>;

@@ -11,6 +11,11 @@ namespace meshtime {
 /// take an inventory to mean that its sender's disk is sound.
 bool must_be_fresh(const Request& request, bool relayed);
 
+/// Whether it has copies erased, on a word that may be void by the time a paused receiver reads it. The epoch
+/// of its seal then also changes with the receiver's uptime, and counts for one to two of these.
+inline bool must_be_recent(const Request& request) { return !request.acknowledgement.empty(); }
+inline constexpr Nanos kRecentEpoch = 8 * kSecond;
+
 /// A MAC of the body for each live key of the receiver. The epoch is 0 if the request need not be fresh.
 Bytes seal_for(DeviceId receiver, std::uint64_t epoch, ByteView body, net::Context& context);
 

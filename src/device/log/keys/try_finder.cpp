@@ -92,7 +92,8 @@ void TryFinder::on_miss(Search search, bool met_damage) {
   const bool may_mend = met_damage && !std::exchange(search.rechecked, true);
   const bool is_worth_more = !search.request.urgent && catch_up_.will_end_by(search.began + kLongestForALog);
   if (is_worth_more) search.give_up_at = std::max(search.give_up_at, context_.now + kLookAgainAfter);
-  if (context_.now >= search.give_up_at || (search.settled && is_settled() && !may_mend))
+  if (context_.now >= search.give_up_at || search.began < cut_off_ ||
+      (search.settled && is_settled() && !may_mend))
     return search.found(std::nullopt);
   waiting_.push_back(std::move(search));
   look_at_.no_later_than(context_.now + kPollEvery);
@@ -103,7 +104,8 @@ void TryFinder::run() {
   const bool settled = is_settled();
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto search = next++;
-    if (!settled && context_.now < std::min(search->give_up_at, search->looked_at + kLookAgainAfter))
+    if (!settled && search->began >= cut_off_ &&
+        context_.now < std::min(search->give_up_at, search->looked_at + kLookAgainAfter))
       continue;
     look(std::move(*search));
     waiting_.erase(search);

@@ -31,6 +31,8 @@ class TryFinder {
 
   /// `found` is called once, and later.
   void find(const StampRequest& request, Found found);
+  /// An alarm may not overtake a much earlier request, so the searches for those end with their next look.
+  void make_way() { cut_off_ = context_.now - kInDoubtAfter; }
   /// Nothing suggests that the device has made a stamp which it cannot find.
   [[nodiscard]] bool knows_all() const;
 
@@ -61,6 +63,7 @@ class TryFinder {
   const CatchUp& catch_up_;
   std::list<Search> waiting_;
   Deadline look_at_;
+  Uptime cut_off_;
 };
 
 }  // namespace meshtime
