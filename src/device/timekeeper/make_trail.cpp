@@ -23,12 +23,12 @@ std::optional<Trail> make_trail(const Situation& situation, Interval<Nanos> span
   const GroupView* view = situation.leading();
   const Trend course = trail_course(situation, span.latest).value_or(Trend{});
   const std::int64_t round = divide_down(course.at(span.latest), kTrailGap);
-  const Counter instant{course.solve(round * kTrailGap)};
+  const Counter instant{answer_at ? course.solve(round * kTrailGap) : span.latest};
   // The slack allows for the course having moved a little since the last round.
   if (instant.ns <= span.earliest - kMillisecond || round < 0 || instant < situation.now - situation.uptime)
     return std::nullopt;
 
-  Trail trail{.answer = answer_at(instant),
+  Trail trail{.answer = answer_at ? answer_at(instant) : Answer{.counter = instant},
               .group = view != nullptr ? view->datum().group : 0,
               .round = view != nullptr ? round : 0};
   if (trail.answer.group != trail.group) trail.answer.group_interval.reset();

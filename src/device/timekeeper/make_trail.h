@@ -16,7 +16,8 @@ std::optional<TrailLink> trail_link(const Neighbourhood& neighbourhood, const Ne
 /// The time of the group by which it times its trails.
 std::optional<Trend> trail_course(const Situation& situation, Nanos counter);
 
-/// A trail with no pulse, if the instant for one falls in `span`.
+/// A trail with no pulse, if the instant for one falls in `span`. With no `answer_at`, it has only the links
+/// at the span's end, under the last round.
 std::optional<Trail> make_trail(const Situation& situation, Interval<Nanos> span,
                                 const std::function<Answer(Counter)>& answer_at);
 

@@ -21,6 +21,11 @@ void Journal::inherit_trails() {
 }
 
 void Journal::take_trails(KeeperOutput& output) {
+  if (auto links = std::exchange(output.early_links, std::nullopt)) {
+    early_links_ = std::move(*links);
+    save_trails(DiskQueue::kIdleFlush);  // A stamp's write takes them along.
+  }
+  if (!output.trails.empty()) early_links_.clear();
   for (Bytes& body : std::exchange(output.trails, {})) add_trail({NoteKind::trail, std::move(body)});
   for (Bytes& body : std::exchange(output.dense_trails, {})) add_trail({NoteKind::links, std::move(body)});
   if (std::exchange(output.dense_trails_end, false) && trails_.count(NoteKind::links) > 0) write_trails();
@@ -33,10 +38,10 @@ void Journal::add_trail(Note trail) {
 }
 
 // A lazy row joins the next write, so trails leave it in the same step that puts them in an entry.
-void Journal::save_trails() {
+void Journal::save_trails(Nanos within) {
   if (!inherited_) return;
-  static_cast<void>(context_.disk.write_lazily({table_key(Table::unsigned_trails), trails_.row()},
-                                               context_.now, DiskQueue::kPromptFlush));
+  static_cast<void>(context_.disk.write_lazily({table_key(Table::unsigned_trails), trails_.row(early_links_)},
+                                               context_.now, within));
 }
 
 void Journal::write_trails(std::size_t least) {

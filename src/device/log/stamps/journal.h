@@ -54,13 +54,14 @@ class Journal {
   /// Signs the trails that earlier starts left unsigned.
   void inherit_trails();
   void add_trail(Note trail);
-  void save_trails();
+  void save_trails(Nanos within = DiskQueue::kPromptFlush);
   void add(std::vector<Note> notes, bool far);
 
   Context& context_;
   LogStore& store_;
   LogWriter writer_;
   WaitingTrails trails_;
+  Bytes early_links_;  ///< See `KeeperOutput`.
   std::size_t unsynced_ = 0;
   std::map<DeviceId, Accused> accused_;
   Deadline due_;

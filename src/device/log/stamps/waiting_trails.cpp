@@ -47,8 +47,9 @@ std::vector<Note> WaitingTrails::notes() const {
   return notes;
 }
 
-Bytes WaitingTrails::row() const {
-  const std::vector<Note> all = notes();
+Bytes WaitingTrails::row(const Bytes& early_links) const {
+  std::vector<Note> all = notes();
+  if (!early_links.empty()) all.push_back({NoteKind::trail, early_links});
   Writer out;
   out.varint(all.size());
   for (const Note& note : all) {

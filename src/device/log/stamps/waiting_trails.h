@@ -19,7 +19,7 @@ class WaitingTrails {
   [[nodiscard]] std::size_t count(NoteKind kind) const;
   /// All of them, in as few notes as will hold them.
   [[nodiscard]] std::vector<Note> notes() const;
-  [[nodiscard]] Bytes row() const;
+  [[nodiscard]] Bytes row(const Bytes& early_links) const;
 
  private:
   std::vector<Note> own_;
