@@ -15,7 +15,7 @@ constexpr Nanos kLookForAWayEvery = 3 * kSecond;
 /// Neighbours repeat their adverts for a device that has started.
 constexpr Nanos kGatewaysAreHeardIn = 12 * kSecond;
 constexpr Nanos kLongestRest = 600 * kSecond;
-/// A liar can make up any number of logs, so a turn looks at only about this many of one issuer's.
+/// A liar can make up any number of logs, so a turn looks at only this many of one issuer's.
 constexpr std::ptrdiff_t kLogsOfAnIssuerPerTurn = 16;
 /// An alarm goes again after this part of its age, and at each round of a gateway.
 constexpr Nanos kAgeForAnAlarmsRest = 3;
@@ -132,6 +132,25 @@ void Mover::on_lifeline() {
   }
 }
 
+void Mover::consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& agenda) {
+  const auto mark = left_at_.lower_bound({issuer});
+  bool is_part = mark != left_at_.end() && mark->device == issuer;
+  auto next = indebted_.lower_bound(is_part ? *mark : LogId{issuer});
+  if (is_part) left_at_.erase(mark);
+  for (std::ptrdiff_t seen = 0; next != indebted_.end() && next->first.device == issuer; ++seen) {
+    const auto one = next++;
+    if (seen == kLogsOfAnIssuerPerTurn && issuer != context_.self()) {
+      left_at_.insert(one->first);
+      is_part = true;
+      break;
+    }
+    if (consider(one->first, one->second, around, agenda) || is_current(one->first)) continue;
+    watch_.release(one->first);
+    indebted_.erase(one);
+  }
+  if (is_part) look_at_.no_later_than(context_.now + kLookForAWayEvery);
+}
+
 void Mover::run() {
   if (!look_at_.due(context_.now)) return;
   look_at_.clear();
@@ -141,19 +160,10 @@ void Mover::run() {
     busy_until_ = context_.now + (context_.on_battery() ? kGatewaysChance : 0);
   const Terrain around = terrain();
   Agenda agenda;
-  DeviceId issuer = context_.self();
-  std::ptrdiff_t its_logs = 0;
   for (auto next = indebted_.begin(); next != indebted_.end();) {
-    const auto one = next++;
-    if (std::exchange(issuer, one->first.device) != one->first.device)
-      its_logs = issuer == context_.self() ? 0 : std::distance(one, indebted_.lower_bound({issuer + 1}));
-    if (its_logs > kLogsOfAnIssuerPerTurn && context_.random.below(its_logs) >= kLogsOfAnIssuerPerTurn) {
-      look_at_.no_later_than(context_.now + kLookForAWayEvery);
-      continue;
-    }
-    if (consider(one->first, one->second, around, agenda) || is_current(one->first)) continue;
-    watch_.release(one->first);
-    indebted_.erase(one);
+    const DeviceId issuer = next->first.device;
+    consider_logs_of(issuer, around, agenda);
+    next = indebted_.lower_bound({issuer + 1});
   }
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];

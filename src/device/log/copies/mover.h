@@ -102,6 +102,7 @@ class Mover {
   /// Whether an upload should leave a far copy on its way.
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
+  void consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& agenda);
   void pay_far(const CopyRule& rule, const Debt& debt);
   void pay_alarm(const CopyRule& rule, const Debt& whole);
   void pay_archive(const CopyRule& rule, const Debt& whole);
@@ -124,6 +125,7 @@ class Mover {
   Nanos share_ = 75 + context_.random.below(26);
   std::optional<Checkpoint> checkpoint_;
   Deadline spare_air_at_ = Uptime{};  ///< See `CopyRule::rest_per_wait`.
+  std::set<LogId> left_at_;  ///< Where the next turn goes on, for each issuer that has too many logs.
   Deadline look_at_;
   Uptime busy_until_;  ///< See `Terrain::spare`.
   Uptime spare_at_;    ///< When it last was.
