@@ -314,6 +314,18 @@ TEST(RetryKey, ANewOneDoesNotWaitOnASoundDiskNorForOneMissingNeighbour) {
   EXPECT_EQ(mesh.stamp_batch(10, 2, 1)[0].copies, 1);
 }
 
+TEST(RetryKey, WaitsForARestoreThatADiskHasHeldUp) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 200, true);
+  mesh.wipe(0);
+  while (mesh.report(0).restored < 2) mesh.run(kMillisecond);
+  const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
+  mesh.nodes[0].stalled = true;
+  mesh.run(14 * kSecond);
+  mesh.nodes[0].stalled = false;
+  EXPECT_EQ(mesh.await(retry).id, issued[0].id);
+}
+
 TEST(RetryKey, ComesBackFromVehicles) {
   LogMesh mesh(6, 1, {}, kMaxDevices, {1, 2});
   for (const DeviceId device : {3U, 4U, 5U}) mesh.nodes[device].cut_off = true;

@@ -110,7 +110,7 @@ bool Restorer::will_end_by(Uptime then) const {
     if (brings_stamps(task) && &task == &*std::ranges::find(tasks_, task.log, &Task::log))
       left += wanted(task).count();
   }
-  const Nanos each = (context_.now - first_restored_at_) / static_cast<Nanos>(restored_) + 1;
+  const Nanos each = (took_ - longest_pause_) / static_cast<Nanos>(restored_) + 1;
   return static_cast<Nanos>(left) < (then - context_.now) / each;
 }
 
@@ -171,8 +171,12 @@ void Restorer::on_outcome(Tasks::iterator task, const Replicator::Outcome& outco
   const RangeSet before = wanted(*task);
   for (const StoredEntry& entry : outcome.supplied) {
     if (!wanted(*task).contains(entry.parcel.seq)) continue;
-    if (!store_.state(entry.parcel.log).lost.contains(entry.parcel.seq) && restored_++ == 0)
-      first_restored_at_ = context_.now;
+    if (!store_.state(entry.parcel.log).lost.contains(entry.parcel.seq)) {
+      const Nanos pause = restored_++ == 0 ? 0 : context_.now - last_restored_at_;
+      last_restored_at_ = context_.now;
+      took_ += pause;
+      longest_pause_ = std::max(longest_pause_, pause);
+    }
     ++fetching_;
     store_.put(entry, entry.receipts, false, [this](DiskResult&) { --fetching_; });
   }
