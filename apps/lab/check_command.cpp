@@ -41,7 +41,7 @@ void add_check_commands(CLI::App& app, int& exit_code) {
   check->callback([arguments, &exit_code] {
     const check::Judgement judgement = judge(*arguments);
     fmt::print("{}", judgement.summary);
-    exit_code = judgement.violations == 0 ? 0 : 1;
+    exit_code = judgement.passed() ? 0 : 1;
   });
 
   CLI::App* accept = app.add_subcommand("accept", "Holds a run's figures against the goals for its events");
@@ -52,7 +52,7 @@ void add_check_commands(CLI::App& app, int& exit_code) {
     fmt::print("{}", check::acceptance_of(analysis));
     const bool missed = std::any_of(analysis.goals.begin(), analysis.goals.end(),
                                     [](const check::Goal& goal) { return goal.missed(); });
-    exit_code = missed || analysis.violations.total() > 0 ? 1 : 0;
+    exit_code = missed || analysis.violations.total() > 0 || analysis.has_unread() ? 1 : 0;
   });
 }
 

@@ -86,7 +86,8 @@ int merge(const std::vector<std::filesystem::path>& folders, const std::filesyst
   fmt::print("{}", merged.judgement.summary);
   fmt::print("Report: {}\n", (out / "report.html").string());
   if (merged.crashes > 0) fmt::print("{} device processes crashed\n", merged.crashes);
-  return merged.judgement.violations == 0 && merged.crashes == 0 ? 0 : 1;
+  const bool passed = allow_missing ? merged.judgement.violations == 0 : merged.judgement.passed();
+  return passed && merged.crashes == 0 ? 0 : 1;
 }
 
 int run(const PlanArguments& arguments) {

@@ -25,6 +25,7 @@ struct SweepArguments {
   bool beyond = false;
   bool one_channel = false;
   bool installed = false;
+  bool accidents = false;
   std::string out;
 };
 
@@ -83,8 +84,9 @@ int run_sweep(const SweepArguments& arguments) {
   crew.for_each(crew.size(), arguments.count, [&](std::size_t offset) {
     const std::uint64_t seed = arguments.first + offset;
     crash_line_size = fmt::format_to_n(crash_line.data(), crash_line.size(), "seed {}: crashed\n", seed).size;
-    const Trial trial = arguments.installed ? draw_installed_trial(seed)
-                                            : draw_trial(seed, arguments.beyond, arguments.one_channel);
+    const Trial trial = arguments.installed   ? draw_installed_trial(seed)
+                        : arguments.accidents ? draw_accident_trial(seed)
+                                              : draw_trial(seed, arguments.beyond, arguments.one_channel);
     // A single seed is saved first, in case it crashes.
     if (!arguments.out.empty() && arguments.count == 1)
       save_trial(trial, kLongestCalmSeconds, arguments.out, seed);
@@ -129,6 +131,9 @@ void add_sweep_command(CLI::App& app, int& exit_code) {
       .add_flag("--installed", arguments->installed,
                 "Draw Linux hosts with default ratings, and their faults")
       ->excludes("--beyond");
+  command
+      .add_flag("--accidents", arguments->accidents, "Draw larger mines, with falls, alarms and cut cables")
+      ->excludes("--beyond", "--installed");
   command.add_option("--out", arguments->out, "Write each failing seed's scenario here, or the only seed's")
       ->type_name("DIR");
   command.callback([arguments, &exit_code] { exit_code = run_sweep(*arguments); });

@@ -30,3 +30,7 @@ We blamed the busy host, and that was a wrong guess. Split into spans of 10 s, t
 | each device's first rest is shortened by its number | 66 | 85, and no goal missed |
 
 Only the first rest is shortened, so the work stays the same, and no pass comes later than before. Devices on batteries read too slowly to matter.
+
+## The limits are fixed again
+
+An independent reader of the tests (a model) saw that a product which sent more, or was slower throughout, raised its own limits on CPU and on waits. Both are now fixed, at 0.45% and 35 ms, and a busy host shows its misses. The 0.45% and a gateway's 100 MB stay, for the grounds above.

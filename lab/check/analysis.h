@@ -16,6 +16,8 @@ struct Analysis {
         figures(figures_of(index, timeline, devices)),
         goals(goals_of(index, timeline, figures)) {}
 
+  [[nodiscard]] bool has_unread() const { return figures.at("stamps_on_unread_disks") > 0; }
+
   Index index;
   Violations violations;
   std::vector<Moment> timeline;

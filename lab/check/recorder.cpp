@@ -48,7 +48,7 @@ Judgement Recorder::finish() {
   }
   const Analysis analysis(state_->outcome);
   if (answers) write_report(analysis, state_->folder);
-  return {analysis.violations.total(), summary_of(analysis)};
+  return {analysis.violations.total(), summary_of(analysis), analysis.has_unread()};
 }
 
 }  // namespace meshtime::check

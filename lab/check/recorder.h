@@ -11,6 +11,9 @@ namespace meshtime::check {
 struct Judgement {
   std::uint64_t violations = 0;  ///< Zero if every promise held.
   std::string summary;           ///< Figures and first violations, as lines for a terminal.
+  bool unread = false;           ///< Some records could not be looked for.
+
+  [[nodiscard]] bool passed() const { return violations == 0 && !unread; }
 };
 
 /// Rows may come in any order. For one thread at a time. Throws BadInput if a file cannot be written.

@@ -46,25 +46,6 @@ Standard::Standard(const Index& index, const Figures& figures) {
   } else {
     half_width_us = gateways ? Limit{150} : Limit{106, 85};
   }
-  if (setup.mode == "run" && !field) set_limits_of_processes(setup, figures);
-}
-
-void Standard::set_limits_of_processes(const Setup& setup, const Figures& figures) {
-  // The cost is in wake-ups, and a receiver that never sleeps has one for each frame around it.
-  constexpr double kTimers = 10;
-  constexpr double kWakeUpsWhenCalm = 27;
-  const double times =
-      std::fmax(1, (kTimers + neighbours_of(setup) * figures.at("all_frames_per_s")) / kWakeUpsWhenCalm);
-  cpu_percent = {times * cpu_percent.most, times * cpu_percent.aim};
-
-  // The quickest stamps show what one try takes on this host's disk. A try needs two frames each way, and may
-  // find another on the air.
-  if (!(figures.at("stamp_wait_p10_ms") < kInfinity) || setup.bit_rate == 0) return;
-  const double tries = std::max(1.0, std::ceil(std::log(0.01) / std::log(1 - std::pow(1 - setup.loss, 4))));
-  const double frame_ms =
-      8e3 * static_cast<double>(setup.max_frame_bytes) / static_cast<double>(setup.bit_rate);
-  const double roofline = tries * (figures.at("stamp_wait_p10_ms") + frame_ms);
-  wait_ms = {2 * roofline, roofline};
 }
 
 void Standard::set_working_limits(const Index& index) {

@@ -29,8 +29,6 @@ struct Standard {
   Limit cpu_percent{0.45, 0.25};  ///< Of the median process.
 
  private:
-  /// What processes can do depends on their host. See journal/lab/goals-of-processes.md.
-  void set_limits_of_processes(const Setup& setup, const Figures& figures);
   void set_working_limits(const Index& index);
 };
 

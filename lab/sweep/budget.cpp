@@ -28,6 +28,12 @@ bool Budget::make_forgetful(DeviceNumber device) {
   return book({device, 0, std::numeric_limits<double>::infinity(), true});
 }
 
+bool Budget::bury(DeviceNumber device) {
+  if (votes_[device] && faulty_voters_ == 0) return false;
+  faulty_voters_ -= votes_[device] ? 1U : 0U;
+  return true;
+}
+
 bool Budget::share_neighbourhood(DeviceNumber a, DeviceNumber b) const {
   if (mine_.scenario().is_vehicle(a) || mine_.scenario().is_vehicle(b)) return true;
   const std::vector<Nearby> first = mine_.neighbourhood(a);

@@ -18,6 +18,8 @@ class Budget {
   /// The same for one device that is not known until the event chooses it.
   bool make_anyone_faulty(double from_s, double to_s);
   bool make_forgetful(DeviceNumber device);
+  /// A device that is gone misleads nobody, so only its vote counts. Call it before booking any other fault.
+  bool bury(DeviceNumber device);
 
  private:
   struct Fault {

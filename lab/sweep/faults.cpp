@@ -101,6 +101,29 @@ class Saboteur {
                            dice_.magnitude(100, 1e5)));
   }
 
+  /// The devices nearest the dead end raise an alarm, and are then buried.
+  void add_fall() {
+    at_s_ = dice_.real(130, 200);
+    for_s_ = 0;
+    std::vector<DeviceNumber> buried;
+    DeviceNumber next = scenario_.layout.fixed_devices() - 1;
+    while (buried.size() < scenario_.layout.tunnels().back().devices && budget_.bury(next))
+      buried.push_back(next--);
+    if (buried.empty()) return;
+    const std::string who = fmt::format("devices = [{}]\n", fmt::join(buried, ", "));
+    add("burst", who + "stamps_each = 1\nurgent = true\n");
+    at_s_ += dice_.whole(1, 20);
+    add("kill", who);
+  }
+
+  void add_trouble_of_an_accident() {
+    at_s_ = dice_.real(60, 200);
+    for_s_ = dice_.real(5, 90);
+    using S = Saboteur;
+    (this->*dice_.pick({&S::raise_alarms, &S::cut_cables, &S::cut_cables, &S::meddle, &S::scheme, &S::cut,
+                        &S::restart}))();
+  }
+
  private:
   /// For a shock or a destruction, `for_s_` is 0.
   void add(std::string_view action, std::string_view keys) {
@@ -339,6 +362,21 @@ class Saboteur {
     add("burst", fmt::format("{}stamps_each = {}\nwithin_s = 1\n", who, dice_.whole(1, 10)));
   }
 
+  void raise_alarms() {
+    for_s_ = 0;
+    extra_s_ = 1;
+    add("burst", anyone() + "stamps_each = 1\nurgent = true\n");
+  }
+
+  void cut_cables() { add("gateway_down", fmt::format("share = {}\n", dice_.pick({0.5, 1.0}))); }
+  void meddle() { add_faulty("lie", "how = \"meddle\"\n"); }
+
+  void scheme() {
+    const std::vector<std::string_view> ruses = ruse_names();
+    const std::string_view ruse = ruses[dice_.random().next() % ruses.size()];
+    add_faulty("lie", fmt::format("how = \"found\"\nscheme = \"{}\"\n{}", ruse, shift()));
+  }
+
   Trial& trial_;
   const Scenario& scenario_;
   Dice& dice_;
@@ -365,6 +403,12 @@ void add_faults(Trial& trial, const Scenario& scenario, Dice& dice) {
   if (dice.odds(0.2)) saboteur.add_upkeep();
   if (scenario.radio.channels > 1 && dice.odds(0.4)) saboteur.add_jam();
   if (new_era) trial.add_new_era(era_after_s);
+}
+
+void add_accident(Trial& trial, const Scenario& scenario, Dice& dice) {
+  Saboteur saboteur(trial, scenario, dice);
+  saboteur.add_fall();
+  for (int left = dice.whole(1, 4); left > 0; --left) saboteur.add_trouble_of_an_accident();
 }
 
 void add_faults_of_hosts(Trial& trial, const Scenario& scenario, Dice& dice) {

@@ -95,6 +95,12 @@ TEST(Sweep, InstalledMinesKeepEveryPromiseAndMend) {
   expect_to_pass(trials);
 }
 
+TEST(Sweep, MinesWithAccidentsKeepEveryPromiseAndMend) {
+  std::vector<Trial> trials;
+  for (const std::uint64_t seed : first_seeds(12)) trials.push_back(draw_accident_trial(seed));
+  expect_to_pass(trials);
+}
+
 TEST(Sweep, DISABLED_OpenSeedsMend) { expect_to_pass(open_trials()); }
 
 TEST(Sweep, OpenSeedsFailOnlyInTheirService) {
@@ -163,8 +169,8 @@ TEST(Sweep, ANewEraIsGivenOnlyWhereNothingElseKnowsTheTime) {
 
 TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
   std::set<std::string_view> kinds;
-  for (const std::uint64_t seed : first_seeds(300)) {
-    const Trial trial = draw_trial(seed, false);
+  for (const std::uint64_t seed : first_seeds(340)) {
+    const Trial trial = seed <= 300 ? draw_trial(seed, false) : draw_accident_trial(seed);
     const Scenario scenario = parse_scenario(trial.toml(100), trial.layout_csv);
     Mine mine(scenario);
     mine.plan(scenario.duration);
@@ -180,9 +186,7 @@ TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
       }
     }
   }
-  // Nobody in a trial asks the questions that it works against. tests/gateways/questions_test.cpp does.
-  EXPECT_TRUE(kinds.insert(name(Lie::meddle)).second);
-  EXPECT_EQ(kinds.size(), 17U + lie_names().size());
+  EXPECT_EQ(kinds.size(), 18U + lie_names().size());
 }
 
 }  // namespace

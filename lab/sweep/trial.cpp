@@ -133,6 +133,22 @@ std::string draw_installed_hardware(Dice& dice) {
   return toml;
 }
 
+std::string draw_working_hardware(Dice& dice) {
+  std::string toml = "\n[mine]\n";
+  maybe(toml, dice, 0.4, "vehicles", dice.whole(1, 10));
+  if (dice.odds(0.3)) {
+    toml += field_radio(dice.real(0, 0.1));
+    toml += "channels = 16\nswitch_us = 192\ndetect_us = 160\n\n[power]\n";
+  }
+  toml += fmt::format("\n[roster]\nsurveyed = {}\n", dice.pick({0.0, 0.0, 0.6, 1.0}));
+  toml += fmt::format("\n[load]\nstamps_per_s = {}\n", dice.pick({0.5, 1.0, 3.0}));
+  const std::array places{"'portal'", "'t0@180'", "'heading@90'", "'t0@90'"};
+  if (const int gateways = dice.whole(0, 4); gateways > 0)
+    toml += fmt::format("\n[gateways]\nwhere = [{}]\n",
+                        fmt::join(places.begin(), places.begin() + gateways, ", "));
+  return dice.odds(0.5) ? toml + "\n[anchor]\n" : toml;
+}
+
 /// 200 us on the default radio and crystals, and more by as much as they are worse.
 Nanos allowance_for(const Scenario& scenario) {
   const RadioSettings& radio = scenario.radio;
@@ -190,6 +206,19 @@ Trial draw_installed_trial(std::uint64_t seed) {
   const Scenario scenario = parse_scenario(trial.settings, trial.layout_csv);
   trial.allowance = allowance_for(scenario);
   add_faults_of_hosts(trial, scenario, dice);
+  return trial;
+}
+
+Trial draw_accident_trial(std::uint64_t seed) {
+  Dice dice(seed);
+  Trial trial;
+  trial.layout_csv = draw_layout(dice, dice.whole(24, 44));
+  const int mouth_m = dice.whole(0, 6) * kSpacing;
+  trial.layout_csv += fmt::format("heading,t0@{},,{}\n", mouth_m, dice.whole(3, 20) * kSpacing);
+  trial.settings = fmt::format("seed = {}\nsample_s = 1\n{}", seed, draw_working_hardware(dice));
+  const Scenario scenario = parse_scenario(trial.settings, trial.layout_csv);
+  trial.allowance = allowance_for(scenario);
+  add_accident(trial, scenario, dice);
   return trial;
 }
 

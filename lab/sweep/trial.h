@@ -34,5 +34,7 @@ Trial saved_trial(const Scenario& scenario, double calm_s);
 Trial draw_trial(std::uint64_t seed, bool beyond, bool one_channel = false);
 /// A mine of Linux computers with the ratings that `roster init` gives, and the faults that such hosts have.
 Trial draw_installed_trial(std::uint64_t seed);
+/// A mine that is larger than a fall, with gateways and often no survey, and an accident in it.
+Trial draw_accident_trial(std::uint64_t seed);
 
 }  // namespace meshtime::lab

@@ -89,6 +89,7 @@ enum class DiskFate : std::uint8_t { kept, old, empty };
 std::string_view name(Action action);
 std::string_view name(Lie lie);
 std::vector<std::string_view> lie_names();
+std::vector<std::string_view> ruse_names();
 std::string_view name(DiskFate fate);
 
 enum class Role : std::uint8_t { voter, member };

@@ -302,9 +302,9 @@ event = [
         self.assertIn("0", recovered(1))
         for store in stores:
             store.unlink()
-        self.assertEqual(recovered(0), {""})
+        self.assertEqual(recovered(1), {""})
         shutil.rmtree(mine / "devices")
-        self.assertEqual(recovered(0), {""})
+        self.assertEqual(recovered(1), {""})
         self.assertEqual(Report(out).figures["stamps_not_recovered"], 0)
         self.assertIn("NOT CHECKED", finish("meshtime-lab", "merge", mine, "--out", out).stdout)
 

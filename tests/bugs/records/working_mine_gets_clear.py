@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import BUILD, Simulation, must, require, require_rate
+from rig import Simulation, require, require_rate
 
 
 def gets_clear(mine: Simulation) -> None:
@@ -10,5 +10,5 @@ def gets_clear(mine: Simulation) -> None:
 
 
 def case(folder: Path) -> None:
-    must(BUILD / "bin/meshtime-lab", "mines", "--small", "--calm", "--seed", 1004, "--draw-only", "--out", folder)
-    require_rate(folder / "mine-1004.toml", folder, range(1, 7), "--set", "duration_s=240", judge=gets_clear)
+    scenario = Path(__file__).with_name("_working_vein.toml")
+    require_rate(scenario, folder, range(1, 7), "--set", "duration_s=240", judge=gets_clear)
