@@ -44,6 +44,8 @@ class Simulation:
         self._said = done.stdout
         self.report: dict[str, Any] = json.loads((out / "report.json").read_text())
         self.broken = {breach["kind"] for breach in self.report["broken"]}
+        print(f"{scenario.name}, seed {self.report['seed']}:", self.report["stamps_checked"], "stamps",
+              *(f"{breach['count']} {breach['kind']}" for breach in self.report["broken"]))
         assert bool(self.broken) == bool(done.returncode), done.stdout + done.stderr
         Simulation.breaches.update(self.broken.difference(may_break))
 

@@ -21,6 +21,8 @@ class LineRation {
   }
   /// For the member: whether it can afford a line that could wait for its next piece.
   [[nodiscard]] bool has_spare(Counter now) const { return paid_until_ - now < kMostOwed / 2; }
+  /// The same, and leave some for a line that saves the lease.
+  [[nodiscard]] bool has_plenty(Counter now) const { return paid_until_ - now < kMostOwed / 4; }
 
  private:
   static constexpr Nanos kPerLine = 15 * kSecond;

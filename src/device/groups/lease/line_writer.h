@@ -60,6 +60,7 @@ class LineWriter {
   Counter born_;
   Line line_;
   Counter stated_;
+  int restatements_ = 0;               ///< Of the present piece.
   std::optional<Counter> news_since_;  ///< It has had something to say since then.
   bool parent_asked_ = false;
   Counter unbacked_at_{-kMaxCounter};  ///< When it last had no quorum in reach.

@@ -17,10 +17,11 @@ constexpr std::int64_t kSpreadShare = 5;
 constexpr std::int64_t kGatheringHops = 6;
 constexpr std::int64_t kConvoyDistance = 56 * kDistancePerHop;
 constexpr std::int64_t kRoundsToAnswer = 4;
-constexpr std::int64_t kVoteRoundsInTrouble = 30;
+constexpr std::int64_t kRoundsAfterOneFailure = 2;
+constexpr std::int64_t kRoundsAfterARelapse = 30;
 constexpr std::int64_t kRoundsToRelapse = 6;
 constexpr std::int64_t kFewChannels = 8;
-constexpr int kMostRelapses = 4;
+constexpr int kMostRelapses = 5;
 
 }  // namespace
 
@@ -84,30 +85,36 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
 }
 
 // A group that never gets a lease, as on the small side of a split, takes the dearer way every other round.
-void VoteRelay::note_lease(std::optional<MeshTime> until, MeshTime time, MeshTime born, Nanos delay,
-                           Counter now) {
+void VoteRelay::note_lease(const Summary& lines, MeshTime time, MeshTime born, Nanos delay, Counter now) {
+  const std::optional<MeshTime> until = lines.leased_until;
   const bool leased = until > time;
   const Nanos gap = vote_gap(rules_);
   const MeshTime round_began{time.ns / gap * gap};
   // Word of a renewal takes as long as other news does. One that has not come must still be missed in time.
   const Nanos due_after = std::clamp(gap / 2 + delay, gap / 2, std::max(gap / 2, gap - 3 * pace_.period));
-  const bool settled = time - born > 4 * gap && time - round_began > due_after;
+  // Only the members can tell that a round has failed: their piece then outlasts its lease. Lines that are
+  // late say nothing of the votes.
+  const bool failed =
+      until <= lines.knee + gap + kLeaseOverhang && until < time + gap - due_after + kLeaseOverhang;
   // The first leases of a group are often short, for reasons that are no liar's doing.
-  leased_rounds_ = leased ? leased_rounds_ : 0;
-  if (settled && leased_rounds_ > 2 && until < round_began + 2 * gap) {
-    // Each return to one carrier costs a lease while the liar lasts, so they come ever more seldom.
+  if (failed && time - born > 4 * gap && leased_rounds_ > 2) {
+    // Each return to one carrier risks a lease while the liar lasts, so they come ever more seldom.
     if (rounds_in_trouble_ == 0)
       relapses_ = calm_rounds_ <= kRoundsToRelapse ? std::min(relapses_ + 1, kMostRelapses) : 0;
-    rounds_in_trouble_ = kVoteRoundsInTrouble << 2 * relapses_;
+    rounds_in_trouble_ =
+        relapses_ == 0 ? kRoundsAfterOneFailure : kRoundsAfterARelapse << 2 * (relapses_ - 1);
   }
+  leased_rounds_ = leased ? leased_rounds_ : 0;
   const bool is_dear = round_ / 2 >= kFirstDearRound && (round_ / 2 - kFirstDearRound) % 2 == 0;
   // Votes that hurry on a few slow channels drown the news of the group that they are for.
   const bool scant_air = pace_.cramped && rules_.ratings.channels <= kFewChannels;
-  unhurried_ = ((leased && time - born > 2 * gap) || scant_air) && !pace_.slow;
+  // The last round was late, or a thin datum's short lease leaves no round to spare.
+  const bool last_chance = leased && until < round_began + 2 * gap;
+  unhurried_ = ((leased && time - born > 2 * gap) || scant_air) && !pace_.slow && !last_chance;
   // Finding a carrier costs more frames than a vote does. So the furthest set out first, and each device
-  // waits for those behind it. All are in by half of the gap. If the last round was late, none waits.
+  // waits for those behind it. All are in by half of the gap.
   const std::int64_t to_come = std::max<std::int64_t>(kConvoyDistance - distance_, 0);
-  convoy_at_ = unhurried_ && pace_.cramped && (!leased || until >= round_began + 2 * gap)
+  convoy_at_ = unhurried_ && pace_.cramped
                    ? now - (time - round_began) + 2 * pace_.period + gap * 3 / 10 * to_come / kConvoyDistance
                    : now;
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && is_dear));

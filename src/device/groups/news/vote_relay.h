@@ -18,8 +18,8 @@ class VoteRelay {
   /// Call each round. Votes for another group, or from before the last round of votes, are dropped.
   void review(const Datum* datum, std::int64_t round, bool member, const Peers& peers, Counter now,
               bool has_news = true);
-  /// Call it after `review`, with the lease, time, birth and `GroupView::delay` of the same group.
-  void note_lease(std::optional<MeshTime> until, MeshTime time, MeshTime born, Nanos delay, Counter now);
+  /// Call it after `review`, with the summary, time, birth and `GroupView::delay` of the same group.
+  void note_lease(const Summary& lines, MeshTime time, MeshTime born, Nanos delay, Counter now);
   /// The distance that it states until it first has a group.
   void resume(std::int64_t distance) { distance_ = group_ == 0 ? distance : distance_; }
   /// A packed room cannot hold each vote twice. Where two carriers are due, they take a round each in turn.

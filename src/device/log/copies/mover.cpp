@@ -260,9 +260,10 @@ std::size_t Mover::allowed(Deadline opens_at, Way way, Priority priority) {
   return allowance.bytes;
 }
 
+// On crowded air, a far copy of what is late would only make all of it later.
 bool Mover::is_better_uploaded(const Terrain& around) const {
-  return (around.crowded || archives_.progress().failures() == 0) && around.gateway_flows &&
-         is_near(*archives_.first());
+  return around.gateway_flows &&
+         (around.crowded || (archives_.progress().failures() == 0 && is_near(*archives_.first())));
 }
 
 // It costs a second answer, which slow air can spare only if that clears the entries much sooner.
