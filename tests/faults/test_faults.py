@@ -203,12 +203,16 @@ class Records(Case):
         return {row["id"]: row for row in rows(table)}
 
     def lost_a_receipt(self, stamp: dict[str, str], event: dict[str, str]) -> bool:
-        """It was issued just before a fall that left only one of its three disks, and so one receipt."""
+        """It was issued just before a fall that left only one of its three disks, and so one receipt.
+
+        The survivor may since have copied it to others, which then have that same receipt.
+        """
         issuer = int(stamp["device"])
         near = [self.out / "devices" / str(device) for device in range(issuer - REACH, issuer + REACH + 1)]
+        held = [self.inquire(disk).get(stamp["id"]) for disk in near if disk.exists()] if event["caution"] else []
         return (event["caution"] == LONE_WITNESS and not near[REACH].exists()
                 and any(0 <= fall - int(stamp["issued_ns"]) < JUST_BEFORE_NS for fall in self.falls_ns)
-                and sum(stamp["id"] in self.inquire(disk) for disk in near if disk.exists()) == 1)
+                and {row["caution"] for row in held if row} == {LONE_WITNESS})
 
     def compare_with_truth(self, events: dict[str, dict[str, str]]) -> None:
         stamps = [row for row in rows(self.out / "stamps.csv") if row["recovered"] == "1"]
