@@ -2,6 +2,8 @@
 // fields.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "device/log/exchange/messages.h"
 #include "device/log/test_mesh.h"
 #include "device/net/alarm_ration.h"
@@ -112,6 +114,27 @@ TEST(Carrying, NorDoesOneThatFirstCallsTheAirCrowded) {
     const StampResult issued = mesh.await(mesh.stamp(Tunnel::kEnd));
     mesh.run(kClearWithin);
     EXPECT_EQ(mesh.archived(1, {issued}), 1U) << seed;
+  }
+}
+
+TEST(Carrying, ABatchThatIsDoubtedInVainIsTheLastForMinutes) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Tunnel mesh(seed);
+    bool answers = true;
+    std::set<std::uint8_t> doubted;
+    mesh.filter(Tunnel::kEnd - 2, Tunnel::kEnd - 1, [&](net::Packet& packet) {
+      packet.crowded = true;
+      if (packet.topic == Topic::request && packet.priority == Priority::health &&
+          packet.heading.rule == net::Heading::Rule::inward && packet.heading.lane.number != 0)
+        doubted.insert(packet.serial);
+      return answers || packet.topic != Topic::answer || packet.priority == Priority::stamps;
+    });
+    for (int turn = 0; turn < 7; ++turn) {
+      mesh.await(mesh.stamp(Tunnel::kEnd));
+      mesh.run(10 * kSecond);
+      answers = false;
+    }
+    EXPECT_EQ(doubted.size(), 1U) << seed;
   }
 }
 

@@ -54,5 +54,21 @@ TEST(Aim, CallsThatFailedSpreadOverAGatewaysCellAndAreHeardThere) {
   }
 }
 
+TEST(Aim, NobodyIsCalledWhereItSaysThatItListensToABeacon) {
+  const MacContext context(0, 0, TestAir::kChannels);
+  const Schedule schedule(context);
+  NeighbourTable table(context);
+  const Uptime turn{1'000 * context.pace.period};
+  Station& station = *table.admit(1, Precedence::proven_fixed, turn);
+  table.observe(station, {.at = turn});
+  station.busy = 1U << (kBusySlots / 2 + 12);
+  const auto is_free = [&](Nanos slot) {
+    return schedule.is_free_at(station, turn + slot * context.pace.slot, context.longest_exchange());
+  };
+  EXPECT_TRUE(is_free(9));
+  EXPECT_FALSE(is_free(12));
+  EXPECT_TRUE(is_free(14));
+}
+
 }  // namespace
 }  // namespace meshtime

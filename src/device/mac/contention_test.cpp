@@ -94,6 +94,25 @@ TEST(Contention, OnFewChannelsWholeTrainsOfRecordsLeaveACrowdsAirToItsStamps) {
   }
 }
 
+TEST(Contention, AllBelowStampsStandsBackOnlyWhileAMissingLeaseWaitsForAir) {
+  for (const std::int64_t channels : {4, 7, 8, 16}) {
+    for (const Share share : {Share::health, Share::notices, Share::records}) {
+      Neighbourhood tunnel(channels, 8, Demand::none);
+      const auto parts_after_a_while = [&](Demand own) {
+        for (int round = 0; round < 5; ++round) tunnel.contention.review(tunnel.table, tunnel.now, own);
+        return tunnel.contention.parts(share);
+      };
+      tunnel.hear(1, Demand::time);
+      const double usual = parts_after_a_while(Demand::time);
+      tunnel.context.seeks_time = true;
+      EXPECT_GT(parts_after_a_while(Demand::time), 10 * usual);
+      EXPECT_EQ(parts_after_a_while(Demand::none), usual) << "one neighbour may be a liar";
+      tunnel.hear(2, Demand::time);
+      EXPECT_GT(parts_after_a_while(Demand::none), 10 * usual);
+    }
+  }
+}
+
 TEST(Contention, ACrowdsNoticesLeaveTheAirToItsStamps) {
   const Share notices = share_of(Priority::health, MessageKind::map);
   EXPECT_LT(48 * Neighbourhood(1, 47, Demand::stamps).air_taken(notices), 0.1);

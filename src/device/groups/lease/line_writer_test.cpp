@@ -218,6 +218,21 @@ TEST(LineWriter, StatesALeaseOnlyOnAQuorumOfVotesThatItHasCountedItself) {
   for (const Line& line : members.stated[1]) EXPECT_LE(line.exact_until, grant.until);
 }
 
+// Followers would otherwise take them in turn for ever, each as newer than the last.
+TEST(LineWriter, TheLinesOfOnePieceNeverGoHalfRoundTheSerials) {
+  Members members(1, {.frames_per_ks = 8'000});
+  for (int second = 0; second < 60; ++second) {
+    for (std::size_t seat = 0; seat < members.roster().quorum(); ++seat)
+      members.vote(seat, {.until = members.time() + 2 * kSecond, .exact_from = {}});
+    members.run(kSecond);
+  }
+  std::ptrdiff_t most = 0;
+  for (const std::vector<Line>& lines : members.stated) {
+    for (const Line& line : lines) most = std::max(most, std::ranges::count(lines, line.knee, &Line::knee));
+  }
+  EXPECT_EQ(most, 8);
+}
+
 // The votes say that no turn is needed, but they are about 50 s old by the middle of the next piece.
 TEST(LineWriter, TurnsAheadOfItsOwnWanderButByNoMoreThanTheRatingAllows) {
   const auto turn_with = [](double wander_ppb_s) {

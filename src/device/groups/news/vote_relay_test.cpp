@@ -35,12 +35,18 @@ class Relaying : public testing::Test, protected TestScene {
     write(body, {short_name(datum.group), kFurther, {heard}}, datum.charter.born, 1'000);
     return relay.receive(body.view(), datum, roster(), now).size();
   }
-  void let_lease_run_low(Nanos delay = 0) {
+  void let_lease_run_low(Nanos delay = 0, Nanos age_of_lines = 0) {
     const Nanos gap = vote_gap({});
     const MeshTime later{time().ns / gap * gap + 23 * gap / 4};
     for (std::int64_t earlier = kRound - 8; earlier <= kRound; earlier += 2)
       relay.review(&datum, earlier, false, peers, now);
-    relay.note_lease(later + kSecond, later, datum.charter.born, delay, now);
+    relay.note_lease({.knee = later - age_of_lines, .leased_until = later + kSecond}, later,
+                     datum.charter.born, delay, now);
+  }
+  int rounds_of_trouble() {
+    int rounds = 0;
+    while (relay.in_trouble()) relay.review(&datum, kRound + ++rounds, false, peers, now);
+    return rounds;
   }
   /// Those to whom it sends votes.
   std::vector<DeviceId> sent_in(Nanos span) {
@@ -77,8 +83,15 @@ TEST_F(Relaying, OnceALeaseHasNotBeenRenewedItGoesToBothSoThatNeitherCanSwallowI
   EXPECT_THAT(sent_in(0), testing::UnorderedElementsAre(1U, 2U));
 }
 
+TEST_F(Relaying, OneFailedRoundCostsFewDearOnesAndALiarThatStaysCostsFewLeases) {
+  let_lease_run_low();
+  EXPECT_EQ(rounds_of_trouble(), 2);
+  let_lease_run_low();
+  EXPECT_GE(rounds_of_trouble(), 30);
+}
+
 TEST_F(Relaying, ARenewalThatMayStillBeOnItsWayIsNotMissed) {
-  let_lease_run_low(8 * kSecond);
+  for (const Nanos delay : {Nanos{0}, 8 * kSecond}) let_lease_run_low(delay, 26 * kSecond);
   hear(vote(3));
   EXPECT_THAT(sent_in(0), ElementsAre(1U));
 }
