@@ -66,6 +66,30 @@ TEST_F(Fetching, IsNotPlayedAgainOnceItIsForgottenAndItsSenderLearnsTheNewEpoch)
   EXPECT_EQ(mesh.on_disk(1, {stamp}), 1U);
 }
 
+TEST(Stranger, CannotEndTheHoldersDutyWithWhatTheIssuerSaidBeforeARelapse) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(40, 1, {}, 4);
+    mesh.survey();
+    mesh.run(30 * kSecond);
+    const StampResult issued = mesh.await(mesh.stamp(4));
+    mesh.run(LogMesh::kUntilAllIsWritten);
+    const auto tape = mesh.sent;
+    mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 12) != (b < 12); };
+    mesh.wipe(mesh.holders_of(issued).back());
+    mesh.run(2 * kClearWithin + LogMesh::kUntilAllIsWritten);
+    mesh.stop(4);
+    const DeviceId holder = issued.receipts.at(0).holder;
+    if (restarts) mesh.start(holder);
+    mesh.run(kSecond);
+    for (const auto& [sender, parcel] : tape) {
+      if (sender == 4 && parcel.to == holder)
+        mesh.nodes[holder].log->on_message(4, parcel.kind, parcel.body, mesh.nodes[holder].now());
+    }
+    mesh.run(2 * kClearWithin);
+    EXPECT_EQ(mesh.report(holder).exposed, 1U) << restarts;
+  }
+}
+
 TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
   LogMesh mesh(3, 1, {0});
   Context liar({1, 9, test_key(1), mesh.roster}, mesh.nodes[1], mesh.nodes[1].air, {});
@@ -84,6 +108,39 @@ TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
         .body = encode_request({.log = writer.log(), .entries = batch.bytes()})});
   EXPECT_GT(mesh.nodes[0].entries_taken, 0U);
   EXPECT_LT(mesh.nodes[0].archive.bytes(), 10 * kMaxMessageBytes);
+}
+
+TEST(OldWord, OfACollectorThatWaitedForItsHolderToRestartIsNotSealedAgain) {
+  LogMesh mesh(4, 1, {0});
+  mesh.run(kClearWithin);
+  const StampResult issued = mesh.await(mesh.stamp(3));
+  mesh.run(kClearWithin);
+  const DeviceId holder = std::max(issued.receipts.at(0).holder, issued.receipts.at(1).holder);
+  std::vector<Bytes> held_up;
+  mesh.nodes[holder].on_packet = [&](Bytes& message) {
+    Reader in(message);
+    const std::optional<Request> request = decode_request(net::read_packet(in).body);
+    if (!request || request->acknowledgement.empty()) return true;
+    held_up.push_back(message);
+    return false;
+  };
+  Acknowledgement collected{issued.receipts[0].log, 0, 1, 4};
+  collected.last = issued.receipts[0].hash;
+  collected.signature = ed25519().sign(test_key(4), signed_bytes(collected));
+  ASSERT_TRUE(mesh.nodes[3].log->acknowledge(collected, mesh.nodes[3].now()).value);
+  mesh.run(2 * kSecond);
+  mesh.nodes[0].archive = {};
+  mesh.nodes[0].tallies.clear();
+  mesh.start(0);
+  mesh.run(22 * kSecond);
+  ASSERT_EQ(mesh.nodes[3].log->uplink_report().unrefillable, 1U);
+  ASSERT_EQ(held_up.size(), 1U);
+  mesh.nodes[holder].on_packet = {};
+  mesh.start(holder);
+  mesh.run(kSecond);
+  mesh.nodes[holder].log->on_message(3, MessageKind::record, held_up[0], mesh.nodes[holder].now());
+  mesh.run(kClearWithin);
+  EXPECT_EQ(mesh.on_disk(holder, {issued}), 1U);
 }
 
 TEST(Stranger, BringsAGatewayNothingThatARevokedKeyHasSigned) {
