@@ -121,7 +121,7 @@ TEST(Sweep, DISABLED_NoStampIsLateOnAFastRadio) {
   assert_stamps_get_clear({5'500'773, 5'500'712, 4'102'259});
 }
 
-TEST(Sweep, DISABLED_AVehicleThatLostItsGroupFindsItAgain) { expect_to_pass({draw_trial(5'501'741, false)}); }
+TEST(Sweep, AVehicleThatLostItsGroupFindsItAgain) { expect_to_pass({draw_trial(5'501'741, false)}); }
 
 TEST(Sweep, TrialsThatOnceFailedPass) {
   std::vector<Trial> trials;

@@ -65,14 +65,13 @@ def breaches_in(failure: str) -> list[str]:
 def judge(case: str, failure: str | None, bugs: list[open_bugs.Bug]) -> str | None:
     """What is wrong with this outcome of the case, if anything."""
     named = [bug for bug in bugs if bug.test == case]
-    if failure is None:
-        mended = [bug.name for bug in named if not bug.sometimes]
-        return f"It passes, so remove from open/: {', '.join(mended)}" if mended else None
     beside = [bug for bug in bugs if case in bug.also]
-    only_breaches = re.fullmatch(r"broken promises: [a-z_, ]+", failure)
-    if not (beside and only_breaches) and not any(re.search(bug.fails_with, failure) for bug in named):
-        return "It fails, but not as its open bug does" if named else "It fails"
-    unnamed = [kind for kind in breaches_in(failure) if not any(bug.names(kind) for bug in named + beside)]
+    if failure is None or not any(re.search(bug.fails_with, failure) for bug in named):
+        if failure is not None and not (beside and re.fullmatch(r"broken promises: [a-z_, ]+", failure)):
+            return "It fails, but not as its open bug does" if named else "It fails"
+        if mended := [bug.name for bug in named if not bug.sometimes]:
+            return f"It passes, so remove from open/: {', '.join(mended)}"
+    unnamed = [kind for kind in breaches_in(failure or "") if not any(bug.names(kind) for bug in named + beside)]
     return f"It also breaks what no open bug names: {', '.join(unnamed)}" if unnamed else None
 
 

@@ -34,6 +34,10 @@ class Judging(unittest.TestCase):
         for planted in ("broken promises: not_clear, stuck", "3 stamps are lost\nbroken promises: not_clear"):
             self.assertIsNotNone(judge("time/other.py", planted, [late]), planted)
 
+    def test_a_bug_beside_it_does_not_hide_that_its_own_is_gone(self) -> None:
+        late = Bug("R1", "Stamps are late.", "time/other.py", "not_clear", also=[BUG.test])
+        self.assertIsNotNone(judge(BUG.test, "broken promises: not_clear", [BUG, late]))
+
     def test_a_race_may_pass_but_not_fail_in_another_way(self) -> None:
         race = dataclasses.replace(BUG, sometimes=True)
         self.assertIsNone(judge(BUG.test, None, [race]))

@@ -24,6 +24,8 @@ Leaders are counted by group. A device with a lone leader tries two others at a 
 
 Naming was expected to be enough. But a beacon that invites has no room for names, and a leader at a front keeps inviting.
 
+Other changes to the air then split seed 1 again. The junction's device had tried the right door at 26 s, before that had joined the leader, and went on to 16 others. Where a leader hears only one or two that are not yet partners, three searches in four now try those again. Four seeds of four joined, in 107 to 161 s.
+
 ## Test
 
 `air/group_passes_rooms_on_a_thin_tunnel.toml`

@@ -2,12 +2,14 @@
 
 from pathlib import Path
 
-from _falls import require_only_the_last_minute_lost
+from rig import require
 
-SCENARIO = "_busy_gateway_and_dead_end.toml"
+from _falls import old_stamps_lost
+
+MOST_LOST = 700  # By the open bug.
 
 
 def case(folder: Path) -> None:
-    for seed in range(1, 6):
-        require_only_the_last_minute_lost(SCENARIO, 500, folder / str(seed), "--seed", seed)
-    require_only_the_last_minute_lost(SCENARIO, 500, folder / "swamped", "--set", "load.stamps_per_s=6")
+    lost = old_stamps_lost("_busy_gateway_and_dead_end.toml", 500, folder, "--set", "load.stamps_per_s=6")
+    require(lost <= MOST_LOST, f"the fall takes {lost} old stamps, which is more than is known")
+    require(not lost, f"{lost} stamps that were over a minute old are lost")

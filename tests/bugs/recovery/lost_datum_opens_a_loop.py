@@ -17,4 +17,4 @@ def case(folder: Path) -> None:
     require_recovery(folder, EVENTS_S + 85, [
         NO_FEED,
         {"at_s": EVENTS_S, "do": "kill", "role": "member"},
-    ], judge)
+    ], judge, seeds=range(1, 21), misses=0)

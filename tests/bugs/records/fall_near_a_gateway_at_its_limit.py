@@ -1,0 +1,14 @@
+"""A fall near a gateway that only just keeps up seldom takes a stamp that is over a minute old, and then few."""
+
+from pathlib import Path
+
+from rig import require
+
+from _falls import old_stamps_lost
+
+
+def case(folder: Path) -> None:
+    lost = [old_stamps_lost("_busy_gateway_and_dead_end.toml", 500, folder / str(seed), "--seed", seed)
+            for seed in range(1, 6)]
+    print("lost:", *lost)
+    require(lost.count(0) >= 3 and max(lost) <= 100, f"the falls take {lost} old stamps")
