@@ -14,7 +14,7 @@ Where vehicles gather, one always needs inviting. A beacon that invites leaves o
 
 With over four vehicles in reach and small frames, a beacon is filled for the fixed neighbours first. Vehicles get those in which the fixed ones need nothing.
 
-On seed 91501 the rockburst is one group 55 s after the heal, with 99% synchronized. That is not yet its goal. The p99 was 437 µs at 248 s after the heal and 295 µs at the end, where 200 are owed, and one answer in 200 had no time. This run had no other fix, and no second seed was run.
+On seed 91501 the rockburst is one group 55 s after the heal, with 99% synchronized. That is not yet its goal. The p99 was 437 µs at 248 s after the heal and 295 µs at the end, where 200 are owed, and one answer in 200 had no time. This run had no other fix. Seed 60217 did worse, on `48d106e0`: 68 s after the heal it was in three groups, none synchronized, at ±110 ms. That run was stopped there.
 
 Only adding the lacking neighbours to invitations failed: 61, 100 and 90% were synchronized, for 85, 98 and 99.
 
