@@ -26,6 +26,14 @@ std::optional<Nanos> time_between(const Answer& then, const Answer& now) {
                          0);
 }
 
+/// Null unless the entry was signed under a version of this very history.
+RosterPtr bound_roster(const std::shared_ptr<const Entry>& entry, const Roster& roster) {
+  if (!entry) return nullptr;
+  const Terms& terms = entry->terms;
+  return terms.binding ? roster.find(terms.roster_version, terms.binding->digest)
+                       : named_roster(*entry, roster);
+}
+
 }  // namespace
 
 void AlarmBoard::write(Writer& out, const Posted& alarm, HostTime now) {
@@ -33,7 +41,7 @@ void AlarmBoard::write(Writer& out, const Posted& alarm, HostTime now) {
   out.sized(bytes_of(alarm.label));
   out.varint(alarm.data ? alarm.data->size() + 1 : 0);
   if (alarm.data) out.raw(*alarm.data);
-  out.natural((now - alarm.arrived) / kMillisecond);
+  out.natural(std::min<Nanos>((now - alarm.arrived) / kMillisecond, INT32_MAX));
   out.natural(alarm.delay ? *alarm.delay / kMillisecond + 1 : 0);
 }
 
@@ -98,15 +106,23 @@ std::shared_ptr<const Entry> AlarmBoard::open(ByteView proof, const Roster& rost
 
 void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) const {
   // Its number may be another device's by now, so only the entry says whose it is.
+  const RosterPtr then = bound_roster(alarm.entry, roster);
+  const auto knows_it = [&](const RosterPtr& rival) { return bound_roster(alarm.entry, *rival) != nullptr; };
+  const auto rival = then ? rivals_.end() : std::ranges::find_if(rivals_, knows_it);
+  // The roster that named it may have come by the cable, before a restart.
+  if (!then && rival == rivals_.end() && !alarm.name.empty()) return;
   alarm.issuer = alarm.id.log.device;
   alarm.name = std::to_string(alarm.issuer);
   if (!alarm.entry) return;
   const Entry& entry = *alarm.entry;
-  const RosterPtr then = named_roster(entry, roster);
-  for (const RosterPtr& rival : rivals_) {
-    if (then || !named_roster(entry, *rival)) continue;
-    name(alarm, *rival, {*rival, alarm.issuer});
-    if (is_revoked(roster, entry) && !is_revoked(*rival, entry)) alarm.name += " [revoked]";
+  if (rival != rivals_.end()) {
+    name(alarm, **rival, {**rival, alarm.issuer});
+    std::optional<DeviceId> here;
+    for (const KeyTerm& term : (*rival)->keys(alarm.issuer))
+      here = here || term.heir ? here : roster.holder(term.key);
+    // A device that only the other branch has must not mark the one that has its number here.
+    alarm.issuer = here.value_or(kMaxDevices + alarm.issuer);
+    if (here && is_revoked(roster, roster, *here) && !is_revoked(**rival, entry)) alarm.name += " [revoked]";
     return;
   }
   const RosterEntry listed = (then ? *then : roster).entry(alarm.issuer).value_or(RosterEntry{});
@@ -189,17 +205,32 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
 void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present, HostTime now,
                         bool was_there) {
   const SharedBytes shared = std::make_shared<const Bytes>(std::move(proof));
-  const auto entry = open_alarm_proof(*shared, roster);
+  const auto entry = open(*shared, roster);
+  if (!entry) unopened_.push_back(*shared);
+  if (unopened_.size() > kMaxAlarms) unopened_.pop_front();
   for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
     Posted alarm = posted(entry, index, shared, present, now);
     if (!entry->stamps[index].urgent || alarm.delay >= kKeptFor) continue;
-    if (was_there && !was_restored_ && alarm.delay) alarm.arrived = now - std::exchange(*alarm.delay, 0);
+    if (was_there && !was_restored_ && alarm.delay) {
+      alarm.arrived = now - std::exchange(*alarm.delay, 0);
+    } else if (was_there && !was_restored_ && entry->era.number < roster.era().number) {
+      alarm.arrived = now - ipc::Alarm::kNewsFor;
+    }
     post(std::move(alarm), roster);
   }
 }
 
+void AlarmBoard::set_rivals(std::vector<RosterPtr> rivals) {
+  const auto head = [](const RosterPtr& each) { return each->head(); };
+  if (!std::ranges::equal(rivals, rivals_, {}, head, head)) reviewed_head_ = {};
+  rivals_ = std::move(rivals);
+}
+
 void AlarmBoard::review(const Roster& roster, const Answer& present, HostTime now) {
   const bool is_new_roster = std::exchange(reviewed_head_, roster.head()) != roster.head();
+  if (is_new_roster) {
+    for (Bytes& proof : std::exchange(unopened_, {})) recall(std::move(proof), roster, present, now, false);
+  }
   std::map<DeviceId, inquiry::Whereabouts> whereabouts;
   std::map<SharedBytes, std::shared_ptr<const Entry>> opened;
   for (auto& [key, alarm] : alarms_) {
@@ -331,15 +362,22 @@ Bytes AlarmBoard::save(HostTime now) const {
     const bool fits =
         proof && out.view().size() + proof->size() + kMaxAlarms * kDatagramBytes <= kMaxSavedBytes;
     out.sized(fits && !is_shared ? ByteView(*proof) : ByteView());
+    out.varint(alarm->issuer);
+    out.sized(bytes_of(alarm->name));
+    out.sized(bytes_of(alarm->place));
     last = alarm;
   }
   return out.take();
 }
 
-void AlarmBoard::restore(ByteView saved, HostTime now) {
+void AlarmBoard::restore(ByteView saved, HostTime now, Nanos date) {
   Reader in(saved);
-  // Up to 0.5, the file began with the host's date instead.
-  const bool lists_the_gone = in.zigzag(INT64_MAX / kMillisecond) == 0;
+  // Up to 0.5, the file began with the host's date instead, and was saved only when an alarm came. So that
+  // date alone can keep old ones from ringing. It drops none.
+  const Nanos saved_on = in.zigzag(INT64_MAX / kMillisecond) * kMillisecond;
+  const bool lists_the_gone = saved_on == 0;
+  if (!lists_the_gone)
+    now = now - std::clamp<Nanos>(wrapped_difference(date, saved_on), 0, ipc::Alarm::kNewsFor);
   if (lists_the_gone) {
     for (Reader gone(in.sized()); gone.rest().size() >= sizeof(Key);) note_gone(gone.word<Key>());
   }
@@ -356,6 +394,12 @@ void AlarmBoard::restore(ByteView saved, HostTime now) {
       alarm.proof = std::make_shared<const Bytes>(proof.begin(), proof.end());
     } else if (alarm.id.log == last.id.log && alarm.id.seq == last.id.seq) {
       alarm.proof = last.proof;
+    }
+    if (lists_the_gone) {
+      alarm.issuer = static_cast<DeviceId>(in.varint(2 * kMaxDevices));
+      alarm.name = as_text(in.sized());
+      alarm.place = as_text(in.sized());
+      if (printable(alarm.name + alarm.place) != alarm.name + alarm.place) alarm.name = alarm.place = "";
     }
     if (in.ok() && id && label_problem(alarm.label).empty()) alarms_.try_emplace(key_of(alarm), alarm);
     last = std::move(alarm);

@@ -55,6 +55,8 @@ class Gateway {
   bool has_told_of_failure_ = false;
   Uptime round_at_;
   Uptime share_at_;
+  Uptime may_tell_side_at_;
+  std::uint8_t side_ = 0;  ///< As its last advert said.
 };
 
 }  // namespace meshtime::net
