@@ -175,7 +175,7 @@ radio = {{{} bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, tim
   };
   try {
     const SimResult result = simulate(scenario, {.cores = cores, .liars = make_liar, .progress = end_early});
-    const auto& [violations, summary] = result.judgement;
+    const auto& [violations, summary, unchecked] = result.judgement;
     // The judge takes the newcomer for a member from the start, and so may find that it long had no time.
     const bool waited = summary.find(fmt::format("device {}: not synchronized", place)) != std::string::npos;
     EXPECT_EQ(violations, waited && story.joined > Counter{300 * kSecond} ? 1U : 0U) << summary;
