@@ -368,7 +368,11 @@ class Saboteur {
     add("burst", anyone() + "stamps_each = 1\nurgent = true\n");
   }
 
-  void cut_cables() { add("gateway_down", fmt::format("share = {}\n", dice_.pick({0.5, 1.0}))); }
+  void cut_cables() {
+    if (scenario_.gateways.empty()) return cut();
+    add("gateway_down", fmt::format("share = {}\n", dice_.pick({0.5, 1.0})));
+  }
+
   void meddle() { add_faulty("lie", "how = \"meddle\"\n"); }
 
   void scheme() {
