@@ -62,6 +62,13 @@ def has_a_second_archive(seen: Seen, stock: Stock) -> bool:
     return sum(name.startswith("gateway") for name in stock.archives) > 1 and not seen.plan.relief
 
 
+def is_left_behind(seen: Seen, event: Event, issue: Issue, stock: Stock) -> bool:
+    """A vehicle cannot ask the holders that it has left. If one has lost its copy, an archive's must stand for it."""
+    lost = {device for device in seen.lost_with(issue.id, 0, stock.at) if issue.id not in stock.disks.get(device, ())}
+    return bool(event.device not in seen.plan.fixed and lost & seen.signers.get(issue.id, set())
+                and seen.archives_with(issue.id, stock))
+
+
 def copies(seen: Seen) -> Iterator[Breach]:
     """Copies on devices may be erased only once the collector or two archives have the record. A liar may keep none."""
     calm_from = seen.calm_from()
@@ -81,7 +88,7 @@ def copies(seen: Seen) -> Iterator[Breach]:
             if len(disks.union(liars, seen.lost_with(issue.id, 0, stock.at))) < issue.copies:
                 yield Breach(4, "false_count", about)
             elif is_due:
-                if len(disks) < 3:
+                if len(disks) + is_left_behind(seen, event, issue, stock) < 3:
                     yield Breach(4, "not_made_up", about)
                 if has_second:
                     yield Breach(4, "in_one_archive", about)

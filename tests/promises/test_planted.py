@@ -197,6 +197,16 @@ class Planted(unittest.TestCase):
         self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
         self.expect("in_one_archive", "not_made_up")
 
+    def test_only_an_archive_stands_for_a_copy_that_a_vehicle_has_left_behind(self) -> None:
+        stock = Stock(END, {0: {"a", "b"}, 1: {"a", "b"}, 2: {"b"}}, {"gateway0": {"a", "b"}})
+        self.seen.stocks, self.seen.signers = [stock], {"a": {1, 2}}
+        self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
+        self.expect("not_made_up")
+        self.event.device, self.seen.plan.vehicles = self.seen.plan.size, 1
+        self.expect()
+        stock.archives["gateway0"].remove("a")
+        self.expect("not_made_up")
+
     def test_relief_that_loses_a_record(self) -> None:
         self.seen.at_gateways = [Held(200 * SECOND, SURFACE, {"a", "b"})]
         self.seen.stocks = [Stock(END, dict.fromkeys(range(3), {"a", "b"}), {"gateway0": {"b"}, "mirror": {"a"}})]

@@ -41,7 +41,9 @@ def widths(seen: Seen) -> Iterator[Breach]:
 
     plan, group, mine_wide = seen.plan, p99_us("group_interval", TIGHT_WITHIN), p99_us("interval", MENDED_WITHIN)
     if plan.sleeping and group > TIGHT_US:
-        yield Breach(7, "not_tight", f"{group} us")
+        wide = Counter(row.device for row in seen.answers if row.since > seen.calm_from() + TIGHT_WITHIN
+                       and half_width_us(row.answer.group_interval) > TIGHT_US)
+        yield Breach(7, "not_tight", f"{group} us, with so many wide answers of each device: {dict(wide)}")
     if mine_wide > max(TIGHT_US, 2 * group) and (plan.anchors or not plan.struck_by(["blackout"])):
         yield Breach(7, "not_tight_mine_wide", f"{mine_wide} us, beside {group} in the group")
 

@@ -1,0 +1,13 @@
+# An alarm waited behind another program's retry
+
+Found by an independent tester of the core (a model).
+
+**How it showed.** While a log came back to an empty disk, an alarm with no key took 14 to 17 s.
+
+**Cause.** No stamp may overtake one that was asked for over 20 s earlier, as an audit would call that one backdated. A search for a retry key can last 55 s.
+
+**Fix.** An alarm ends the searches that it may not overtake, and their events are logged.
+
+**Cost.** Such a retry may get a second stamp, which an inquiry folds into the first.
+
+**Test.** `tests/bugs/records/alarm_waits_behind_a_retry.py`.
