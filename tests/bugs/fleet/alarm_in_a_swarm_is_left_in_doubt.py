@@ -12,7 +12,7 @@ from collections import Counter
 from pathlib import Path
 
 import meshtime
-from rig import require, status, until
+from rig import require, until
 from rig.fleet import CONTROL, say
 from rig.sleepers import SEED, sleepers
 
@@ -48,8 +48,7 @@ def case(folder: Path) -> None:
             time.sleep(1)
         ended = time.monotonic()
         while (alarm := fate(gas)) != "delivered" and (calm := time.monotonic() - ended) < WATCH_S:
-            say(f"{calm:.0f} s after the swarm: the alarm is {alarm}, and a later reading {fate(fan)}.", dict(outcomes),
-                status(mine.devices[SENSOR])["records"]["short_of_copies"], "entries are short of copies")
+            say(f"{calm:.0f} s after the swarm: the alarm is {alarm}, and a later reading {fate(fan)}.", dict(outcomes))
             time.sleep(10)
         say(f"{time.monotonic() - ended:.0f} s after the swarm, the alarm is {alarm}")
         require(alarm == "delivered", f"{WATCH_S} s after the swarm, a gas alarm is still {alarm}")
