@@ -135,15 +135,22 @@ class Daemon final : public Port {
   /// A turn of the clock takes effect only once it is published, wherever the daemon is stopped. So the old
   /// outlook is first made to end at the turn, and the turn stands only if it is still ahead after that.
   void publish(ipc::PageWriter& page) {
-    for (Counter end = published_turn_;;) {
-      const Counter turn = device_.defer_turn(published_turn_, platform_.now());
-      if (turn == end) {
-        published_turn_ = turn;
-        break;
-      }
-      page.end_at(end = turn);
+    Counter turn = device_.defer_turn(published_turn_, platform_.now());
+    // Made first, as clients have no time if the daemon is held up between the end and the new outlook.
+    std::optional<Outlook> outlook = device_.outlook(platform_.now());
+    constexpr int kMostRemakes = 3;
+    for (int remakes = 0; remakes < kMostRemakes && turn != published_turn_; ++remakes) {
+      const Counter deferred = device_.defer_turn(published_turn_, platform_.now());
+      if (std::exchange(turn, deferred) == deferred) break;
+      outlook = device_.outlook(platform_.now());
     }
-    page.publish(*platform_.host_counter(), device_.outlook(platform_.now()));
+    for (Counter end = published_turn_; turn != end;) {
+      page.end_at(end = turn);
+      turn = device_.defer_turn(published_turn_, platform_.now());
+      if (turn != end) outlook.reset();
+    }
+    published_turn_ = turn;
+    page.publish(*platform_.host_counter(), outlook ? *outlook : device_.outlook(platform_.now()));
   }
 
   void on_signal() {
