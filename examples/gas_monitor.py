@@ -1,8 +1,11 @@
 """Stamps each line of standard input with the time of its arrival. Usage: gas_monitor.py DEVICE_FOLDER OUT_FOLDER"""
 
+import contextlib
+import fcntl
 import os
 import queue
 import sys
+import termios
 import threading
 import time
 import uuid
@@ -23,12 +26,16 @@ arrivals: queue.SimpleQueue[Arrival | None] = queue.SimpleQueue()
 
 def listen() -> None:
     """It does nothing but read and capture, so that no line waits undated behind a slow stamp."""
+    waiting = 0  # Nothing says when the bytes came that are there already.
+    with contextlib.suppress(OSError):
+        waiting = int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), sys.byteorder)
     try:
         for line in sys.stdin.buffer:
             try:
-                arrivals.put((line, device.capture()))
+                arrivals.put((line, None if waiting > 0 else device.capture()))
             except meshtime.Error:
                 arrivals.put((line, None))
+            waiting -= len(line)
     finally:
         arrivals.put(None)
 

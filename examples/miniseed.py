@@ -4,13 +4,16 @@ Each record's start and timing quality come from the device. It needs no library
 """
 
 import contextlib
+import fcntl
 import itertools
 import math
 import queue
 import struct
 import sys
+import termios
 import threading
 import time
+from collections.abc import Iterator
 
 import meshtime
 
@@ -19,7 +22,7 @@ SAMPLES_PER_RECORD = 100
 CLOCK_LOCKED = 0x20
 TIME_QUESTIONABLE = 0x80
 
-# A record's lines, and when the first came: by the device, if it was running, and by the host's clock.
+# A record's lines, and when the first came: by the device, if it saw that, and by the host's clock.
 Block = tuple[list[str], meshtime.Moment | None, int]
 
 
@@ -45,15 +48,27 @@ def record(number: int, answer: meshtime.Answer | None, host_ns: int, samples: l
     return (head + struct.pack(f">{len(samples)}i", *samples)).ljust(512, b"\0")
 
 
+def arrivals() -> Iterator[tuple[str, bool]]:
+    """Each sample, and whether it was waiting at the start. Nothing says when such a one came."""
+    waiting = 0
+    with contextlib.suppress(OSError):
+        waiting = int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), sys.byteorder)
+    for line in open(0, "rb", closefd=False):
+        if sample := line.decode("utf-8-sig", "replace").strip():
+            yield sample, waiting > 0
+        waiting -= len(line)
+
+
 def listen(device: meshtime.Client, blocks: "queue.SimpleQueue[Block | None]") -> None:
     """It does nothing but read and capture, so that no sample waits undated behind the daemon or the disk."""
     try:
-        samples = filter(str.strip, open(0, encoding="utf-8-sig", errors="replace", closefd=False))
-        for line in samples:
+        samples = arrivals()
+        for line, was_waiting in samples:
             moment, host_ns = None, time.time_ns()
             with contextlib.suppress(meshtime.Error):
-                moment = device.capture()
-            blocks.put(([line, *itertools.islice(samples, SAMPLES_PER_RECORD - 1)], moment, host_ns))
+                moment = None if was_waiting else device.capture()
+            rest = [each for each, _ in itertools.islice(samples, SAMPLES_PER_RECORD - 1)]
+            blocks.put(([line, *rest], moment, host_ns))
     finally:
         blocks.put(None)
 

@@ -120,7 +120,8 @@ def check_stamp(entry: Entry, stamp: Stamp, roster: Roster, receipts: Iterable[R
             "the record's era is not its roster's")
     neighbours = Neighbours(entry.issuer.device, (derived.interval, derived.group_interval, derived.true_interval),
                             survey)
-    cautions = []
+    cautions, ended = [], set()
+    date = derived.true_interval.earliest if derived.true_interval else stamp.answer.time
     for witness, said in evidence.claims(stamp.counter):
         neighbours.hear_claim(witness, said)
     for receipt in receipts:
@@ -128,12 +129,17 @@ def check_stamp(entry: Entry, stamp: Stamp, roster: Roster, receipts: Iterable[R
         if not here or not key:
             cautions.append(f"device {receipt.said.holder}'s receipt was set aside: "
                             + ("its signature is false" if here else "it is for another record"))
-        elif (live := survey.live_keys(receipt.said.holder)) != []:
+            continue
+        if key.ended and key.heir is None and date is not None and key.ended.effective + KEY_DATE_SLACK < date:
+            ended.add(receipt.said.holder)
+        if (live := survey.live_keys(receipt.said.holder)) != []:
             weight = RECEIPT if key.public in (live or ()) else LATE_KEY
             if receipt.hash == entry.hash:
                 neighbours.hear(at_stamp(receipt.said, entry.stamps, stamp), weight)
             else:
                 neighbours.hear_objection(receipt.said.holder, weight)
+    if len(ended) > 1 and neighbours.vouched:
+        cautions.append(f"devices {sorted(ended)} signed receipts with keys that had ended before its date")
     cautions += [f"{roster.describe(witness)} contradicts it, so either it or the issuer was faulty"
                  for witness in sorted(neighbours.contradicting)]
     if (neighbours.most_backdated() or 0) > USUAL_AGE:

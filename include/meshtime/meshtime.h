@@ -132,7 +132,7 @@ int64_t meshtime_from_posix(int64_t posix_ns);
 int64_t meshtime_leap_table_expiry(void);
 
 /* Writes a time as UTC, as in 2027-01-04T22:48:18.123456789Z, and returns `text`. Past that expiry it has
- * no Z. */
+ * no Z. It only converts: a mesh time is UTC only if its answer is `anchored`. */
 #define MESHTIME_UTC_SIZE 32
 char* meshtime_format_utc(int64_t time_ns, char text[MESHTIME_UTC_SIZE]);
 
@@ -182,15 +182,16 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_tick_in(meshtime_client* client, me
 typedef struct meshtime_event {
   uint8_t digest[MESHTIME_DIGEST_SIZE]; /* SHA-256 of whatever describes the event. */
   const meshtime_moment* at;            /* When it happened, at most two minutes ago. NULL: this call. */
-  /* The same key, digest and label get the first stamp again, even after a restart. With another label they
-   * are another event. NULL for none; not "". */
+  /* The same key, digest and label get the first stamp again, even after a restart. If the disk has lost it
+   * and no holder is in reach, they get a new one, which inquiries fold into the first. With another label
+   * they are another event. NULL for none; not "". */
   const char* retry_key;
 } meshtime_event;
 
 typedef struct meshtime_stamp {
   meshtime_result result;
-  const char* error; /* "" if the result is MESHTIME_OK. Only then are the fields below set. */
-  const char* id;
+  const char* error;      /* "" if the result is MESHTIME_OK. Only then are the fields after `id` set. */
+  const char* id;         /* Also set with MESHTIME_ARCHIVED, and with MESHTIME_IN_DOUBT if it is known. */
   meshtime_answer answer; /* An unsynchronized device stamps too, with no interval. */
   int copies;             /* This device's disk, and each neighbour that signed for a copy. */
   const uint8_t* record;  /* Self-contained, for `meshtime verify`. */

@@ -13,11 +13,12 @@ namespace {
 /// How far the authority's clock may be from true time without remark.
 constexpr Nanos kKeyDateSlack = 600 * kSecond;
 
+bool is_well_before(TrueTime first, TrueTime second) {
+  return std::min(first, TrueTime::never() - kKeyDateSlack) + kKeyDateSlack < second;
+}
+
 /// The authority's dates are in true time, and mesh time may be any distance from that.
 std::string anachronism(const Entry& entry, const KeyTerm& term) {
-  const auto is_well_before = [](TrueTime first, TrueTime second) {
-    return std::min(first, TrueTime::never() - kKeyDateSlack) + kKeyDateSlack < second;
-  };
   for (const Stamp& stamp : entry.stamps) {
     const auto& made = stamp.answer.true_interval;
     if (made && term.began && is_well_before(made->latest, *term.began)) {
@@ -77,6 +78,15 @@ bool is_by_known_key(const Receipt& receipt, const Roster& named, const Roster& 
   const std::vector<KeyTerm> held = newest.keys(receipt.holder);
   return held.size() == 1 ? is_live(named, receipt.holder, held[0].key)
                           : named.verify(receipt.holder, signed_bytes(receipt), receipt.signature);
+}
+
+bool is_by_ended_key(const Receipt& receipt, const Answer& stated, const Roster& newest) {
+  if (!stated.true_interval && !stated.time) return false;
+  const TrueTime date = stated.true_interval ? stated.true_interval->earliest : TrueTime{stated.time->ns};
+  return std::ranges::any_of(newest.keys(receipt.holder), [&](const KeyTerm& term) {
+    return term.ended && !term.heir && is_well_before(*term.ended, date) &&
+           newest.scheme().verify(term.key, signed_bytes(receipt), receipt.signature);
+  });
 }
 
 }  // namespace meshtime

@@ -28,4 +28,8 @@ std::string judge_signature(const Entry& entry, ByteView payload, const Roster& 
 /// authority could have made any later key for the purpose, so that one can only cast doubt.
 bool is_by_known_key(const Receipt& receipt, const Roster& named, const Roster& newest);
 
+/// Whether its key had ended well before the stamp's date. Mesh time stands in for true time, which a forger
+/// could leave out.
+bool is_by_ended_key(const Receipt& receipt, const Answer& stated, const Roster& newest);
+
 }  // namespace meshtime

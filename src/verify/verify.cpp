@@ -57,6 +57,19 @@ std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Rece
   return sound;
 }
 
+/// An issuer chooses the roster that it names, so it can bring discarded keys back to life.
+void note_ended_keys(VerifiedRecord& record, std::span<const Receipt> receipts, const Roster& newest) {
+  std::set<DeviceId> ended;
+  for (const Receipt& receipt : receipts) {
+    if (is_by_ended_key(receipt, record.stamp().answer, newest)) ended.insert(receipt.holder);
+  }
+  if (ended.size() < 2) return;
+  record.caution += fmt::format(
+      "{}{} signed receipts with keys that had ended before its date; either they had not yet heard, or "
+      "somebody else holds those keys",
+      record.caution.empty() ? "" : "; ", describe_devices(newest, ended));
+}
+
 }  // namespace
 
 RosterPtr Verifier::roster_of(const Entry& entry) const {
@@ -121,9 +134,11 @@ VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receip
     throw NotProven("this entry of a log is soundly signed, but holds no stamp");
   const std::vector<v1::WitnessClaim> claims = check_stamp(decoded.entry, decoded.index);
   VerifiedRecord verified{std::move(decoded), std::move(checked)};
-  verified.corroboration = corroborate(verified.entry, verified.index, verified.hash,
-                                       sound_receipts(verified, receipts, *newest_), *newest_, claims);
+  const std::vector<Receipt> sound = sound_receipts(verified, receipts, *newest_);
+  verified.corroboration =
+      corroborate(verified.entry, verified.index, verified.hash, sound, *newest_, claims);
   require_unrefuted(verified.corroboration, *newest_);
+  if (verified.corroboration.vouched) note_ended_keys(verified, sound, *newest_);
   return verified;
 }
 

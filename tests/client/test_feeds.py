@@ -181,10 +181,17 @@ class ConsumerTest(FeedTest):
 
     def record_miniseed(self, device: Path) -> list[list[str]]:
         must("cc", self.write("read.c", READ_MINISEED), "-lmseed", "-o", self.folder / "read")
-        done = run(sys.executable, SOURCE / "examples/miniseed.py", device, self.folder / "trace.mseed",
-                   stdin="\n".join(str(-sample) for sample in range(150)))
-        self.assertEqual(done.returncode, 0, done.stderr)
-        return [line.split() for line in must(self.folder / "read", self.folder / "trace.mseed").splitlines()]
+        trace = self.folder / "trace.mseed"
+        source, sink = os.pipe()
+        with open(source, "rb") as stdin, open(sink, "wb", buffering=0) as samples:
+            samples.write(b"0\n" * 100)
+            child = subprocess.Popen([sys.executable, SOURCE / "examples/miniseed.py", device, trace], stdin=stdin)
+            until(lambda: trace.exists() and trace.stat().st_size, "the example to listen")
+            samples.write("\n".join(str(-sample) for sample in range(150)).encode())
+        self.assertEqual(child.wait(), 0)
+        early, *records = (line.split() for line in must(self.folder / "read", trace).splitlines())
+        self.assertEqual(early[5:], ["0", "128"], "nothing says when samples came that were waiting at the start")
+        return records
 
     def test_with_an_anchor_the_time_is_passed_on_as_utc(self) -> None:
         mine = self.own_mine(3, anchors=1, tolerated=0)

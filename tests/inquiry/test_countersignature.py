@@ -101,6 +101,22 @@ class Countersignature(FolderTest):
         self.assertIn("does not verify", self.offer(granted(self.token().replace(b"0607", b"0507")), code=1))
         self.assertIn("refused", self.offer(granted(b"", b"\2"), code=1))
 
+    def test_a_revocation_list_beside_the_certificates_is_obeyed(self) -> None:
+        index = (self.folder / "index").read_text()
+        for name, issuer, reason, code in (("tsa", "middle", "-crl_reason keyCompromise", 1), ("tsa", "middle", "", 1),
+                                           ("middle", "top", "-crl_reason CACompromise", 1), ("web", "middle", "", 0),
+                                           ("tsa", "middle", "-crl_reason superseded", 0)):
+            with self.subTest(name=name, reason=reason):
+                authority = f"ca -config config -cert {issuer}.pem -keyfile {issuer}.key"
+                self.openssl(f"{authority} -revoke {name}.pem {reason}")
+                self.openssl(f"{authority} -gencrl -crldays 1 -out list.pem")
+                (self.folder / "index").write_text(index)
+                both = (self.folder / "top.pem").read_text() + (self.folder / "list.pem").read_text()
+                (self.folder / "both.pem").write_text(both)
+                self.assertEqual("revoked" in self.offer(granted(self.token()), "both.pem", code), code == 1)
+        (self.folder / "both.pem").write_text(both[:-100])
+        self.assertIn("damaged", self.offer(granted(self.token()), "both.pem", 2))
+
     def test_a_flipped_bit_is_a_fault_which_a_sound_copy_or_the_reply_mends(self) -> None:
         sound, reply = self.folder / "archive", granted(self.token())
         self.offer(reply)

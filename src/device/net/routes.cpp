@@ -46,13 +46,18 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert, bool is_sought
   fresh.paid_at = std::max(context_.now, replaced != nullptr ? replaced->paid_at : Uptime{}) + kCostOfRound;
   if (fresh.paid_at - context_.now > kRoundCredit) return nullptr;
   if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
-    const Route* across = across_the_cut();
-    const auto stays = [&](const Route& route) { return route.advert.gateway == kept || &route == across; };
+    const auto stays = [&](const Route& route) {
+      return route.advert.gateway == kept ? 2 : is_passed_on(route) ? 1 : 0;
+    };
     replaced = &*std::max_element(routes_.begin(), routes_.end(), [&](const Route& a, const Route& b) {
-      return !stays(b) && (stays(a) || is_better(a, b));
+      const int lead = stays(a) - stays(b);
+      return lead != 0 ? lead > 0 : is_better(a, b);
     });
-    is_sought = is_sought || (across == nullptr && advert.archiving && advert.side() != best().advert.side());
-    if (!is_sought && !is_better(fresh, *replaced)) return nullptr;
+    is_sought = is_sought || is_better(fresh, *replaced);
+    const bool is_needed = stays(*replaced) > 0;
+    const bool has_room = routes_.size() < kMaxRoutesToSides;
+    if (!is_sought && !(leads_its_side(fresh) && (has_room || !is_needed))) return nullptr;
+    if (is_needed && has_room) replaced = nullptr;
   }
   const std::optional<PublicKey> key = signer_of(advert, context_);
   if (!key) return nullptr;
@@ -120,10 +125,7 @@ void Routes::run() {
   for (Route& route : routes_) {
     const bool is_due = route.passing_on.take(context_.now, context_.random);
     if (!is_due && !route.withheld) continue;
-    const auto better = std::count_if(routes_.begin(), routes_.end(),
-                                      [&](const Route& other) { return is_better(other, route); });
-    route.withheld = static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0 &&
-                     !route.retracts && &route != across_the_cut();
+    route.withheld = route.advert.hops > 0 && !route.retracts && !is_passed_on(route);
     // Nearer gateways have been lost, and those further out must not wait for this one's next round.
     if (!is_due && !route.withheld && context_.now - route.heard < kOverdueAfter) pass_on(route);
     if (!is_due || route.withheld) continue;
@@ -150,18 +152,17 @@ bool Routes::is_better(const Route& a, const Route& b) const {
   return rank(a) < rank(b);
 }
 
-const Route& Routes::best() const {
-  return *std::ranges::min_element(routes_, [&](const Route& a, const Route& b) { return is_better(a, b); });
+bool Routes::leads_its_side(const Route& route) const {
+  bool leads = route.advert.archiving && !route.stale && context_.now - route.heard < kOverdueAfter;
+  for (const Route& other : routes_)
+    leads = leads && (other.advert.side() != route.advert.side() || !is_better(other, route));
+  return leads;
 }
 
-const Route* Routes::across_the_cut() const {
-  const Route* found = nullptr;
-  for (const Route& route : routes_) {
-    if (route.advert.archiving && !route.stale && context_.now - route.heard < kOverdueAfter &&
-        route.advert.side() != best().advert.side() && (found == nullptr || is_better(route, *found)))
-      found = &route;
-  }
-  return found;
+bool Routes::is_passed_on(const Route& route) const {
+  std::size_t better = 0;
+  for (const Route& other : routes_) better += is_better(other, route) ? 1U : 0U;
+  return better < kPassedOn || leads_its_side(route);
 }
 
 const Route* Routes::find(DeviceId gateway) const {

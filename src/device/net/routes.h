@@ -50,6 +50,8 @@ struct Step {
 class Routes {
  public:
   static constexpr std::size_t kMaxRoutes = 4;
+  /// While the cable is in pieces.
+  static constexpr std::size_t kMaxRoutesToSides = 7;
   static constexpr std::size_t kMaxNeighbours = 16;
   /// Each device passes on its two best, so that everybody has a second gateway to turn to.
   static constexpr std::size_t kPassedOn = 2;
@@ -73,9 +75,8 @@ class Routes {
   [[nodiscard]] const Route* find(DeviceId gateway) const;
   /// The best first. The pointers last until the next call that is not const.
   [[nodiscard]] std::vector<const Route*> ranked() const;
-  /// The best way to a gateway that has no cable to the best of all. It is passed on too. Null if there is
-  /// none.
-  [[nodiscard]] const Route* across_the_cut() const;
+  /// Whether it is the best way to its piece of the cable, and works. Each such way is passed on too.
+  [[nodiscard]] bool leads_its_side(const Route& route) const;
   /// The next relay towards a gateway, other than those in `not_to`. Given their `nearness`, it is the
   /// furthest of those that are equally good.
   [[nodiscard]] std::optional<Step> step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to,
@@ -88,8 +89,7 @@ class Routes {
 
  private:
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
-  /// There must be some route.
-  [[nodiscard]] const Route& best() const;
+  [[nodiscard]] bool is_passed_on(const Route& route) const;
   Route* begin_round(DeviceId sender, const Advert& advert, bool is_sought, bool is_stale);
   void pass_on(Route& route);
   void correct(Route& route);

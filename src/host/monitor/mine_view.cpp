@@ -34,8 +34,6 @@ constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
                                                                       "on a newer roster",
                                                                       "with a low battery"};
 
-/// By then each device has named as many of its neighbours as a gateway keeps.
-constexpr Nanos kNeighboursNamed = 5 * kHealthPeriod;
 constexpr Nanos kTimeToInstall = 300 * kSecond;
 constexpr std::string_view kForkRemedy = "run `meshtime roster merge` on any running device";
 
@@ -350,6 +348,16 @@ class Judge {
       });
     });
     for (const Silence& silence : silences) tell(silence);
+    for (const DeviceId device : disputed_reports(report_, roster_, gateway_)) {
+      if (!due.contains(device)) continue;
+      DeviceView& view = views_[device];
+      view.silent = true;
+      view.fate = "dead or cut off";
+      check_that(view, true, Problem::silent,
+                 fmt::format("its neighbours have lost it, though the gateway {} says that it reports",
+                             name_of(std::exchange(view.heard, {}).value().gateway)),
+                 "run `meshtime status --of NAME`; if that has no answer, distrust the gateway");
+    }
   }
 
   void tell(const Silence& silence) {

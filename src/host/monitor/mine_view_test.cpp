@@ -150,6 +150,32 @@ TEST_F(MineViewTest, ADeadDeviceAmongLateOnesCutsNobodyOff) {
   EXPECT_EQ(view().with_problem[0], 3);
 }
 
+TEST_F(MineViewTest, AVehicleIsNotDeadForHavingDrivenOnWhileReportsGoAstray) {
+  update(authority.enrol(*roster, std::array{RosterEntry{.key = test_key(9).public_key, .vehicle = true}}));
+  report.devices.push_back({6, 4, 130 * kSecond, report.devices[0].health, {0}});
+  report.devices[0].neighbours = {2, 6};
+  report.devices[0].health.lost = {6};
+  EXPECT_EQ(view().with_problem[0], 1) << "nothing excuses it";
+  report.gateways_in_touch.clear();
+  EXPECT_EQ(view().with_problem[0], 0);
+  report.gateways_in_touch = {4};
+  report.devices[2].age = 130 * kSecond;
+  EXPECT_THAT(view().findings, ElementsAre(Field(&Finding::kind, "late")));
+  report.devices.back().age = kLongestLate;
+  EXPECT_EQ(view().with_problem[0], 1);
+}
+
+TEST_F(MineViewTest, AnotherGatewaysWordYieldsOnlyToAllTheNeighbours) {
+  for (const DeviceId neighbour : {0U, 1U}) {
+    report.devices[neighbour].gateway = 0;
+    report.devices[neighbour].health.lost = report.devices[neighbour].neighbours = {2};
+    EXPECT_EQ(view().with_problem[0], neighbour) << "one may lie";
+  }
+  EXPECT_EQ(view().devices.at(0).status(), "silent");
+  report.devices[3].neighbours = {2};
+  EXPECT_EQ(view().with_problem[0], 0) << "as beyond a fall";
+}
+
 TEST_F(MineViewTest, ADeviceIsNotSilentForAFewMinutesAfterItIsEnrolled) {
   const TrueTime date{1'900'000'000 * kSecond};
   update(

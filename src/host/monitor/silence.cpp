@@ -153,6 +153,12 @@ std::vector<Silence> explain_silence(const MineReport& report, const Roster& ros
   const bool blind = !out_of_touch.empty();
   const std::vector<DeviceId> in_touch = take_those_in_touch(overdue, report.listening_for);
   if (!in_touch.empty()) unexplained[cause_of(starting, blind, true)] = in_touch;
+  for (auto& [device, each] : overdue) {
+    // Every vehicle is lost by those that it has passed, so that cannot outweigh trouble with the reports.
+    if ((!blind && in_touch.empty()) || !roster.entry(device).value_or(RosterEntry{}).vehicle) continue;
+    each.lost_by.clear();
+    each.forgetful.clear();
+  }
   for (auto& [first, start] : overdue) {
     if (std::exchange(start.placed, true)) continue;
     Silence stretch{.devices = {first}};
@@ -176,6 +182,32 @@ std::vector<Silence> explain_silence(const MineReport& report, const Roster& ros
   std::ranges::stable_sort(silences, std::greater(), [](const Silence& each) { return each.devices.size(); });
   for (auto& [cause, devices] : unexplained) silences.push_back({cause, std::move(devices)});
   return silences;
+}
+
+std::set<DeviceId> disputed_reports(const MineReport& report, const Roster& roster, DeviceId gateway) {
+  std::map<DeviceId, std::vector<DeviceId>> told_of_loss;  // The gateways that were, once for each neighbour.
+  std::set<DeviceId> kept;
+  for (const HeardDevice& heard : report.devices) {
+    if (heard.age > kSilentAfter) continue;
+    const std::set lost(heard.health.lost.begin(), heard.health.lost.end());
+    for (const DeviceId device : lost) told_of_loss[device].push_back(heard.gateway);
+    for (const DeviceId device : heard.neighbours) {
+      if (device != heard.device && !lost.contains(device)) kept.insert(device);
+    }
+  }
+  std::set<DeviceId> disputed;
+  for (const HeardDevice& heard : report.devices) {
+    // One that has been moved is soon named by its new neighbours.
+    if (heard.age > kSilentAfter || heard.gateway == gateway || heard.gateway == heard.device ||
+        heard.running_for < kNeighboursNamed || kept.contains(heard.device) ||
+        roster.entry(heard.device).value_or(RosterEntry{}).vehicle)
+      continue;
+    const auto is_another = [&](DeviceId told) { return told != heard.gateway; };
+    if (std::ranges::count_if(told_of_loss[heard.device], is_another) >
+        std::max<int>(roster.rules().tolerated_faults, 1))
+      disputed.insert(heard.device);
+  }
+  return disputed;
 }
 
 }  // namespace meshtime::monitor

@@ -7,6 +7,9 @@
 
 namespace meshtime::monitor {
 
+/// By then each device has named as many of its neighbours as a gateway keeps.
+inline constexpr Nanos kNeighboursNamed = 5 * kHealthPeriod;
+
 /// Devices that are overdue for one reason.
 struct Silence {
   enum class Cause : std::uint8_t {
@@ -29,5 +32,9 @@ inline constexpr Nanos kLongestLate = 600 * kSecond;
 std::vector<Silence> explain_silence(const MineReport& report, const Roster& roster,
                                      const std::set<DeviceId>& expected,
                                      const std::set<DeviceId>& out_of_touch);
+
+/// The devices that report only by the word of another gateway than this, while all their neighbours have
+/// lost them. More of those than may lie have said so by other ways.
+std::set<DeviceId> disputed_reports(const MineReport& report, const Roster& roster, DeviceId gateway);
 
 }  // namespace meshtime::monitor

@@ -82,6 +82,50 @@ Owned<STACK_OF(X509)> certificates_in(const std::filesystem::path& path) {
   return all;
 }
 
+/// RFC 3161, section 4: only a few stated reasons leave a revoked certificate's earlier tokens valid.
+bool voids(const X509_REVOKED& revoked, std::time_t made) {
+  const Owned<ASN1_ENUMERATED> stated(
+      static_cast<ASN1_ENUMERATED*>(X509_REVOKED_get_ext_d2i(&revoked, NID_crl_reason, nullptr, nullptr)),
+      ASN1_ENUMERATED_free);
+  const auto reason = stated ? ASN1_ENUMERATED_get(stated.get()) : CRL_REASON_NONE;
+  const bool is_planned = reason == CRL_REASON_UNSPECIFIED || reason == CRL_REASON_AFFILIATION_CHANGED ||
+                          reason == CRL_REASON_SUPERSEDED || reason == CRL_REASON_CESSATION_OF_OPERATION;
+  return !is_planned || ASN1_TIME_cmp_time_t(X509_REVOKED_get0_revocationDate(&revoked), made) <= 0;
+}
+
+/// Whether a list in the trusted file has revoked the signer's certificate, or one above it.
+bool is_revoked(ByteView reply, const Countersignature& said, const std::filesystem::path& trusted) {
+  const auto token = token_of(reply);
+  const auto all = certificates_in(trusted);
+  CMS_set1_signers_certs(token.get(), all.get(), 0);
+  const Owned<STACK_OF(X509)> own(CMS_get1_certs(token.get()), free_certificates);
+  X509_add_certs(all.get(), own.get(), X509_ADD_FLAG_UP_REF);
+  const Owned<STACK_OF(X509)> chain(CMS_get0_signers(token.get()),
+                                    [](STACK_OF(X509) * some) { sk_X509_free(some); });
+  for (int below = 0; below < sk_X509_num(chain.get()); ++below) {
+    for (int each = 0; each < sk_X509_num(all.get()); ++each) {
+      X509* above = sk_X509_value(all.get(), each);
+      if (X509_check_issued(above, sk_X509_value(chain.get(), below)) == X509_V_OK)
+        X509_add_cert(chain.get(), above, X509_ADD_FLAG_NO_DUP);
+    }
+  }
+  const MappedFile file = map_file(trusted, 16 * kMaxCountersignatureBytes);
+  const Owned<BIO> text(BIO_new_mem_buf(file.bytes.data(), static_cast<int>(file.bytes.size())), BIO_vfree);
+  ERR_clear_error();
+  while (const Owned<X509_CRL> list{PEM_read_bio_X509_CRL(text.get(), nullptr, nullptr, nullptr),
+                                    X509_CRL_free}) {
+    for (int each = 0; each < sk_X509_num(chain.get()); ++each) {
+      X509_REVOKED* revoked = nullptr;
+      if (X509_CRL_get0_by_cert(list.get(), &revoked, sk_X509_value(chain.get(), each)) == 1 &&
+          voids(*revoked, said.unix_seconds))
+        return true;
+    }
+  }
+  if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE)
+    throw BadInput(fmt::format("{} holds a revocation list that is damaged", trusted.string()));
+  return false;
+}
+
 /// Leaves the cause of a failure in OpenSSL's queue of errors.
 bool verifies(ByteView reply, const Countersignature& said, STACK_OF(X509) * trusted) {
   const auto token = token_of(reply);
@@ -172,6 +216,8 @@ Intact is_intact(ByteView reply, const Digest& root) try {
 void check_countersignature(ByteView reply, const Digest& root, const std::filesystem::path& trusted) {
   const Countersignature said = read_countersignature(reply);
   if (!std::ranges::equal(said.digest, root)) throw NotProven("the countersignature is for another root");
+  if (is_revoked(reply, said, trusted))
+    throw NotProven("the countersignature rests on a certificate that has been revoked");
   if (verifies(reply, said, certificates_in(trusted).get())) return;
   const char* detail = "";
   const char* cause = ERR_reason_error_string(ERR_peek_last_error_data(&detail, nullptr));

@@ -1,6 +1,7 @@
 """The examples date their input by its arrival though the daemon stalls, and a second run overwrites nothing."""
 
 import calendar
+import os
 import struct
 import subprocess
 import sys
@@ -13,17 +14,16 @@ PAUSE_S = 3
 
 
 def feed(mine: Mine, example: str, out: Path, lines: str, first_encoding: str = "utf-8") -> None:
-    """Gives it the lines three times: the last two at the start of a pause of the daemon."""
-    child = subprocess.Popen([sys.executable, SOURCE / "examples" / example, mine.devices[0], out],
-                             stdin=subprocess.PIPE, bufsize=0)
-    assert child.stdin is not None
+    """Gives it the lines three times: the first before it starts, and the rest as the daemon is paused."""
     before = sum(file.stat().st_size for file in out.parent.rglob("*") if file.is_file())
-    child.stdin.write(lines.encode(first_encoding))
+    source, sink = os.pipe()
+    os.write(sink, lines.encode(first_encoding))
+    child = subprocess.Popen([sys.executable, SOURCE / "examples" / example, mine.devices[0], out], stdin=source)
     until(lambda: sum(file.stat().st_size for file in out.parent.rglob("*") if file.is_file()) > before, example)
     with mine.paused(0):
-        child.stdin.write(lines.encode() * 2)
+        os.write(sink, lines.encode() * 2)
         time.sleep(PAUSE_S)
-    child.stdin.close()
+    os.close(sink)
     require(child.wait(150) == 0, f"{example} fails")
 
 
@@ -38,6 +38,8 @@ def case(folder: Path) -> None:
     second, third = (int(ask("verify", gas / f"{number}.record", "--roster", mine.roster)["counter_ns"])
                      for number in (1, 2))
     require(third - second < PAUSE_S * 10**9 / 2, "a reading is dated by when it was stamped")
+    labels = [ask("verify", gas / f"{number}.record", "--roster", mine.roster)["label"] for number in (0, 1)]
+    require(labels[0] and not labels[1], f"only the reading that was waiting was stamped late, but see {labels}")
     feed(mine, "gas_monitor.py", gas, "1.9\n")
     require((gas / "0.reading").read_text() == "0.4\n", "a second run overwrites the first's readings")
     feed(mine, "gas_monitor.py", gas, "0.7\n" * 50)

@@ -14,8 +14,6 @@ constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLookForAWayEvery = 3 * kSecond;
 /// Neighbours repeat their adverts for a device that has started.
 constexpr Nanos kGatewaysAreHeardIn = 12 * kSecond;
-/// Gateways notice a cut in their cable, and say so in their next round.
-constexpr Nanos kCutsAreHeardIn = kHealthPeriod * 3 / 2;
 constexpr Nanos kLongestRest = 600 * kSecond;
 /// A liar can make up any number of logs, so a turn looks at only about this many of one issuer's.
 constexpr std::ptrdiff_t kLogsOfAnIssuerPerTurn = 16;
@@ -86,7 +84,8 @@ bool Mover::is_delivered(const LogId& log, Seq seq) const {
     return gates != indebted_.end() && net::contains(gates->second.alarms.failed, route->advert.gateway);
   };
   const bool may_hear_another =
-      surroundings_.listened() < kGatewaysAreHeardIn && at_one_gateway(state).contains(seq);
+      (surroundings_.listened() < kGatewaysAreHeardIn && at_one_gateway(state).contains(seq)) ||
+      (state.urgent.contains(seq) && archives_.may_be_cut_off(log, seq));
   return state.archived().contains(seq) && !may_hear_another &&
          std::ranges::all_of(archives_.lacking(state, state.urgent & RangeSet(seq, seq + 1)), has_failed);
 }
@@ -184,8 +183,8 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
     if (!taken.empty() && context_.now - birth_of(log, taken.end() - 1) < kGoneAfter)
       taken = taken - at_one_gateway(state);
     // Both that have it may just have lost their cable to the rest.
-    while (context_.has_many_gateways() && is_current(log) && !taken.empty() &&
-           context_.now - birth_of(log, taken.end() - 1) < kCutsAreHeardIn)
+    while (context_.has_many_gateways() && !taken.empty() &&
+           context_.now - std::max(birth_of(log, taken.end() - 1), started_) < net::kCutsAreHeardIn)
       taken.remove({taken.end() - 1, taken.end()});
     if (archives_.lacking(state, taken).empty()) store_.end_urgency(log, taken);
   }

@@ -50,7 +50,7 @@ class Mover {
 
   [[nodiscard]] Exposure exposure(Uptime now) const;
   /// Whether an archive has an entry. One gateway may be cut off from the surface, so an alarm must also have
-  /// reached a second, unless that does not answer or is out of reach.
+  /// reached a second, and each piece of a cut cable, unless that does not answer or is out of reach.
   [[nodiscard]] bool is_delivered(const LogId& log, Seq seq) const;
 
  private:

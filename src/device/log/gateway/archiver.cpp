@@ -104,7 +104,12 @@ void Archiver::on_request(net::Packet packet) {
   const ArchiveBatch& batch =
       output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
   pending.compared = opened->request.compared;
-  if (is_alarm) pending.alarm = alarm->entry.seq;
+  if (is_alarm) {
+    pending.alarm = alarm->entry.seq;
+    probe_at_ = alarm_at_ = context_.now;
+  }
+  // The answer to any later request may be the first to say that the alarm is archived.
+  pending.alarm_at = alarm_at_;
   pending.has_rows = !batch.rows.empty();
   if (opened->request.everywhere && batch.rows.empty()) {
     pending.awaited = peers_.in_touch();
@@ -177,27 +182,18 @@ void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>&
   pending.archived = true;
   if (pending.alarm && !(holding && holding->held.contains(*pending.alarm))) lifeline_.stand_aside();
   pending.has_any = holding && !holding->held.empty();
-  // This gateway's own statement goes first, where no partner's bytes can spoil it.
-  Writer own;
   // A partner cannot read a statement that is made for a device. It turns to another only on a failure.
   if (holding && (pending.offered.empty() || !(pending.offered & holding->held).empty())) {
-    Statement statement = statement_of(context_.self(), *holding, pending.from);
+    Statement& statement = pending.own.emplace(statement_of(context_.self(), *holding, pending.from));
     if (!pending.compared.empty())
       statement.proof =
           proof_of(holding->signatures, (pending.compared & statement.logs[0].held) - holding->retired,
                    pending.challenge.digest, context_.scheme());
-    write_statement(own, statement, pending.challenge, context_.macs, context_);
-    if (collector_ && is_collector()) {
-      statement.signer = collector_->first;
-      write_statement(own, statement, pending.challenge, collector_->second, context_);
-    }
-    own.raw(pending.statements.view());
     if (counts_.size() < kMaxLogs && (!holding->held.empty() || counts_.contains(holding->log)))
       counts_[holding->log] = holding->held.count();
   } else {
     pending.awaited.clear();
   }
-  pending.statements = std::move(own);
   finish_if_done(token);
 }
 
@@ -206,23 +202,38 @@ void Archiver::pass_over(DeviceId partner, const Pending& pending) {
   if (pending.has_rows) second_.suspect(pending.challenge.log.device);
 }
 
+void Archiver::write_own(Writer& out, Pending& pending) {
+  write_statement(out, *pending.own, pending.challenge, context_.macs, context_);
+  if (!collector_ || !is_collector()) return;
+  pending.own->signer = collector_->first;
+  write_statement(out, *pending.own, pending.challenge, collector_->second, context_);
+}
+
 void Archiver::finish_if_done(std::uint64_t token) {
-  const Pending& pending = pending_.at(token);
+  Pending& pending = pending_.at(token);
   if (!pending.archived || !pending.awaited.empty()) return;
+  if (pending.own) {
+    pending.own->known_for = peers_.fresh_silence(pending.alarm_at, false);
+    const bool may_answer = pending.own->known_for.value_or(INT64_MAX) < net::CablePeers::kFreshFor;
+    if (may_answer && context_.now < pending.alarm_at + kProbePatience) return;
+  }
   Writer out = pending.partner ? Writer() : start_reply(Reply::statements);
   if (pending.partner) {
     out.varint(pending.partner->second);
     out.varint(pending.has_any ? 1 : 0);
   }
-  out.raw(pending.statements.view());
+  // This gateway's own statement goes first, where no partner's bytes can spoil it.
+  if (pending.own) {
+    write_own(out, pending);
+    out.raw(pending.statements.view());
+  }
   if (pending.partner) {
     peers_.send(pending.partner->first, CableTopic::answer, out.view());
   } else {
     // Requests that came in one message are answered in one.
     const Nanos linger = std::min(kSecond, 4 * context_.air.hop_time(context_.usual_bytes()));
-    forwarder_.send(
-        pending.packet.reply(pending.statements.view().empty() ? Topic::failure : Topic::answer, out.take()),
-        is_paced(pending.packet.priority) ? linger : 0);
+    forwarder_.send(pending.packet.reply(pending.own ? Topic::answer : Topic::failure, out.take()),
+                    is_paced(pending.packet.priority) ? linger : 0);
   }
   askers_.erase(askers_.find(pending.payer));
   pending_.erase(token);
@@ -231,12 +242,20 @@ void Archiver::finish_if_done(std::uint64_t token) {
 void Archiver::run() {
   census_.run();
   second_.run();
+  const bool is_probing = probe_at_.is_set();
+  if (probe_at_.due(context_.now)) {
+    probe_at_.clear();
+    if (context_.now < alarm_at_ + kProbePatience && peers_.fresh_silence(alarm_at_, true))
+      probe_at_ = context_.now + kProbePatience / 4;
+  }
   for (auto next = pending_.begin(); next != pending_.end();) {
     auto& [token, pending] = *next++;
-    if (!pending.awaited_until.due(context_.now)) continue;
-    pending.awaited_until.clear();
-    for (const DeviceId partner : std::exchange(pending.awaited, {})) pass_over(partner, pending);
-    finish_if_done(token);
+    const bool is_late = pending.awaited_until.due(context_.now);
+    if (is_late) {
+      pending.awaited_until.clear();
+      for (const DeviceId partner : std::exchange(pending.awaited, {})) pass_over(partner, pending);
+    }
+    if (is_late || is_probing) finish_if_done(token);
   }
 }
 
@@ -244,7 +263,7 @@ Deadline Archiver::next_timer() const {
   // They are in order of time.
   const auto first =
       std::ranges::find_if(pending_, [](const auto& one) { return one.second.awaited_until.is_set(); });
-  return first == pending_.end() ? Deadline() : first->second.awaited_until;
+  return first == pending_.end() ? probe_at_ : std::min(probe_at_, first->second.awaited_until);
 }
 
 std::uint64_t Archiver::archived() const {

@@ -15,6 +15,8 @@ class Archiver {
   static constexpr std::size_t kMaxPendingOfOne = 64;
   static constexpr std::size_t kMaxLogs = 32'768;
   static constexpr Nanos kPartnerPatience = 4 * kSecond;
+  /// After an alarm, answers wait this long for every other gateway to show that the cable is whole.
+  static constexpr Nanos kProbePatience = 800 * kMillisecond;
 
   Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder, net::Lifeline& lifeline,
            std::vector<ArchiveBatch>& output, RadioPartners by_radio)
@@ -61,6 +63,8 @@ class Archiver {
     RangeSet compared;  ///< See `Request::compared`.
     DeviceId payer = challenge.asker;
     std::optional<Seq> alarm;  ///< The first among the entries.
+    Uptime alarm_at;           ///< The last alarm had come by then.
+    std::optional<Statement> own;
   };
 
   [[nodiscard]] bool is_collector() const;
@@ -70,6 +74,7 @@ class Archiver {
   [[nodiscard]] bool may_be_counted_on(DeviceId peer, DeviceId issuer) const;
   /// It has not taken what it was sent.
   void pass_over(DeviceId partner, const Pending& pending);
+  void write_own(Writer& out, Pending& pending);
   void finish_if_done(std::uint64_t token);
 
   Context& context_;
@@ -83,6 +88,8 @@ class Archiver {
   std::map<std::uint64_t, Pending> pending_;
   std::multiset<DeviceId> askers_;  ///< The payers of those.
   std::map<LogId, Seq> counts_;
+  Uptime alarm_at_;
+  Deadline probe_at_;
   std::uint64_t last_token_ = context_.boot() / 2;
   SecondArchive second_;
   IssuerCensus census_{context_, peers_, output_, last_token_};

@@ -605,8 +605,8 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     if (copy.kind == Copy::Kind::near)
       changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
-    // `Mover` holds this start's alarms a little longer, as both gateways may be behind one cut.
-    if (log != LogId{context_.self(), context_.boot()} || !context_.has_many_gateways())
+    // `Mover` holds alarms a little longer, as both gateways may be behind one cut.
+    if (!context_.has_many_gateways())
       changed.urgent = changed.urgent - held_twice(changed.copies, Copy::Kind::archive);
   });
   if (!gone.empty()) events_.on_copy_lost();

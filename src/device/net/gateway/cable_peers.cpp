@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/net/advert.h"
+
 namespace meshtime::net {
 namespace {
 
@@ -138,6 +140,7 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   if (topic == Topic::issuers) take_issuers(peer, in);
   peer.edition = its_edition;
   peer.in_touch_until = context_.now + kFreshFor;
+  if (topic == Topic::probe) send(found->first, Topic::echo, {});
   return Heard{found->first, topic, in.rest(), context_.now - echoed};
 }
 
@@ -155,6 +158,21 @@ std::uint8_t CablePeers::side() const {
   if (peers_.size() < 2 || context_.now.ns < 2 * kFreshFor || 2 * others.size() >= peers_.size()) return 0;
   const DeviceId lowest = others.empty() ? context_.self() : std::min(others[0], context_.self());
   return static_cast<std::uint8_t>(1 + std::distance(peers_.begin(), peers_.lower_bound(lowest)) % 255);
+}
+
+std::optional<Nanos> CablePeers::fresh_silence(Uptime since, bool probe) {
+  // Alarms go to two gateways in any case.
+  if (peers_.size() < 2) return std::nullopt;
+  const Nanos longest = cuts_are_heard_in(context_.roster());
+  Nanos least = longest;
+  for (const auto& [device, peer] : peers_) {
+    // One that has never been heard is silent since the start.
+    const Uptime heard = std::max(peer.in_touch_until - kFreshFor, Uptime{});
+    if (heard >= since) continue;
+    least = std::min(least, context_.now - heard);
+    if (probe && context_.now < peer.in_touch_until) send(device, Topic::probe, {});
+  }
+  return least < longest ? std::optional(least) : std::nullopt;
 }
 
 std::vector<DeviceId> CablePeers::able() const {

@@ -19,7 +19,8 @@ class CablePeers {
     knocks,
     errand,
     gathered,
-    bulletin
+    bulletin,
+    probe
   };
   struct Heard {
     DeviceId from = 0;
@@ -47,6 +48,9 @@ class CablePeers {
   [[nodiscard]] std::vector<DeviceId> in_touch() const;
   /// Names its side of a cut in the cable: 0 while it is in touch with most gateways.
   [[nodiscard]] std::uint8_t side() const;
+  /// For how long the last has been silent, of those that have not been heard `since` and may be beyond a cut
+  /// of which devices have yet to hear. With `probe`, those that still count as in touch are asked to answer.
+  std::optional<Nanos> fresh_silence(Uptime since, bool probe);
   /// True once after that gateway has been heard in a new start.
   bool take_restart(DeviceId peer) { return std::exchange(peers_.at(peer).restarted, false); }
   /// Those in touch that are archiving.

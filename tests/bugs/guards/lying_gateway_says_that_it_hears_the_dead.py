@@ -1,0 +1,12 @@
+"""A gateway says that a dead device reports, and also that a neighbour still hears it.
+
+The other gateway must find fault with it. With CONTROL=1 nobody lies.
+"""
+
+from pathlib import Path
+
+from _lying_gateway import play
+
+
+def case(folder: Path) -> None:
+    play(folder, hears_it=True)
