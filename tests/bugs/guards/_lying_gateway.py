@@ -9,7 +9,6 @@ from rig.faulty_device import CONTROL, Cable, Entry, varint
 from rig.fleet import say, view
 
 DEAD = 4
-THE_ONE_BEFORE = 1  # -1, as a signed varint.
 
 
 def play(folder: Path, hears_it: bool) -> None:
@@ -33,7 +32,8 @@ def play(folder: Path, hears_it: bool) -> None:
 
     def lie() -> None:
         while not CONTROL:
-            cable.send(0, 0, report(DEAD, 0) + report(5, THE_ONE_BEFORE) * hears_it)
+            cable.send(0, 0, report(DEAD, 0))
+            cable.send(0, 0, report(5, DEAD + 1 if hears_it else 0))
             time.sleep(0.5)
 
     threading.Thread(target=lie, daemon=True).start()

@@ -3,7 +3,6 @@
 Whoever has discarded units can do that, so neither verifier may say only that neighbours vouch for the stamp.
 """
 
-import sys
 import time
 from pathlib import Path
 
@@ -27,7 +26,7 @@ def case(folder: Path) -> None:
         return "neighbours vouch for it" in text("verify", record, "--roster", mine.roster)
 
     until(is_vouched_for, "a stamp that a pair vouches for")
-    text("roster", "retire", "post-4", "post-5", "post-6", "--mine", mine.authority, "--date", date)
+    text("roster", "retire", "post-4", "post-5", "post-6", "--for-good", "--mine", mine.authority, "--date", date)
     require("had ended" in (ask("verify", record, "--roster", mine.roster)["caution"] or ""), "`verify` has no caution")
-    second = must("env", f"PYTHONPATH={SOURCE}", sys.executable, "-m", "verifier", record, "--roster", mine.roster)
+    second = must("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-m", "verifier", record, "--roster", mine.roster)
     require("had ended" in second, "the second verifier has no caution")
