@@ -282,8 +282,15 @@ bool await_delivery(client::Client& device, std::vector<client::Outcome>& outcom
   bool all = true;
   for (auto& [fate, stamp] : outcomes) {
     if (fate != client::Fate::issued) continue;
+    // A daemon that hangs would hold each question up.
+    if (!all && host_now() > deadline + client::kPatience && !stamp.delivered.value_or(false)) {
+      stamp.delivered.reset();
+      warn(fmt::format("{} is issued, but may not have reached a gateway: the time is up", stamp.id));
+      continue;
+    }
     try {
-      stamp.delivered = device.wait_delivered(stamp.id, deadline - host_now());
+      stamp.delivered =
+          stamp.delivered.value_or(false) || device.wait_delivered(stamp.id, deadline - host_now());
       if (*stamp.delivered) continue;
       warn(fmt::format("{} is issued, but no gateway has it yet. The device keeps trying", stamp.id));
     } catch (const std::runtime_error& error) {

@@ -49,12 +49,9 @@ struct Advert {
   [[nodiscard]] Nanos turn() const { return 15 * kSecond / std::max<int>(depth, 11); }
 };
 
-/// Gateways notice a cut in their cable, and say so in their next round at the latest.
-inline constexpr Nanos kCutsAreHeardIn = 60 * kSecond;
-
-/// That round mostly begins at once, and soon crosses a small mine.
+/// Gateways notice a cut in their cable, and begin a round to say so. That soon crosses a small mine.
 inline Nanos cuts_are_heard_in(const Roster& roster) {
-  return std::min(kCutsAreHeardIn, 16 * kSecond + static_cast<Nanos>(roster.size()) * kSecond / 2);
+  return std::min(60 * kSecond, 16 * kSecond + static_cast<Nanos>(roster.size()) * kSecond / 2);
 }
 
 /// What an advert can spend on the missing, and still go in one frame on most radios.

@@ -135,10 +135,12 @@ void AlarmBoard::name(Posted& alarm, const Roster& roster, const inquiry::Wherea
 std::optional<AlarmBoard::Key> AlarmBoard::post(Posted alarm, const Roster& roster) {
   const Key key = key_of(alarm);
   const auto known = alarms_.find(key);
-  // Old ones come again whenever an archive is filled anew.
-  if (known == alarms_.end() ? gone_.contains(key) || alarm.delay >= kKeptFor
-                             : known->second.entry != nullptr)
-    return std::nullopt;
+  // Old ones come again whenever an archive is filled anew, and the gateway may then have no time.
+  if (known == alarms_.end() && alarm.delay >= kKeptFor && !gone_.contains(key)) {
+    note_gone(key);
+    ++changes_;
+  }
+  if (known == alarms_.end() ? gone_.contains(key) : known->second.entry != nullptr) return std::nullopt;
   Posted& kept = alarms_.try_emplace(key, alarm).first->second;
   kept.proof = std::move(alarm.proof);
   kept.entry = std::move(alarm.entry);
@@ -210,8 +212,8 @@ void AlarmBoard::recall(Bytes proof, const Roster& roster, const Answer& present
   if (unopened_.size() > kMaxAlarms) unopened_.pop_front();
   for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
     Posted alarm = posted(entry, index, shared, present, now);
-    if (!entry->stamps[index].urgent || alarm.delay >= kKeptFor) continue;
-    if (was_there && !was_restored_ && alarm.delay) {
+    if (!entry->stamps[index].urgent) continue;
+    if (was_there && !was_restored_ && alarm.delay && alarm.delay < kKeptFor) {
       alarm.arrived = now - std::exchange(*alarm.delay, 0);
     } else if (was_there && !was_restored_ && entry->era.number < roster.era().number) {
       alarm.arrived = now - ipc::Alarm::kNewsFor;
@@ -233,7 +235,8 @@ void AlarmBoard::review(const Roster& roster, const Answer& present, HostTime no
   }
   std::map<DeviceId, inquiry::Whereabouts> whereabouts;
   std::map<SharedBytes, std::shared_ptr<const Entry>> opened;
-  for (auto& [key, alarm] : alarms_) {
+  for (auto next = alarms_.begin(); next != alarms_.end();) {
+    auto& [key, alarm] = *next++;
     if (is_new_roster) {
       // An entry's era has no name until the roster holds the version that it was signed under.
       if (alarm.proof && (!alarm.entry || !alarm.delay)) {
@@ -254,6 +257,7 @@ void AlarmBoard::review(const Roster& roster, const Answer& present, HostTime no
     }
     alarm.arrived = std::min(alarm.arrived, now - (raised_ago - *alarm.delay));
     alarm.restored = false;
+    if (alarm.delay >= kKeptFor) note_gone(key);
   }
 }
 

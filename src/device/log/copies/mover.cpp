@@ -178,18 +178,19 @@ void Mover::Alarms::review(const LogState& state, Uptime now) {
 
 bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
   if (const LogState& state = store_.state(log); !state.urgent.empty() && archives_.first() != nullptr) {
-    // A second gateway may be out of reach only for now.
     RangeSet taken = state.urgent & state.archived();
-    if (!taken.empty() && context_.now - birth_of(log, taken.end() - 1) < kGoneAfter)
-      taken = taken - at_one_gateway(state);
-    // Both that have it may just have lost their cable to the rest.
-    while (context_.has_many_gateways() && !taken.empty() &&
-           context_.now - std::max(birth_of(log, taken.end() - 1), started_) < net::kCutsAreHeardIn)
-      taken.remove({taken.end() - 1, taken.end()});
+    if (taken == state.urgent && archives_.lacking(state, taken).empty())
+      gates.alarms = gates.by_lifeline = {};
+    // A gateway that lacks it may be out of reach only for now.
+    RangeSet recent = context_.has_two_gateways() ? taken : RangeSet();
+    while (!recent.empty() && context_.now - birth_of(log, recent.first()) >= kGoneAfter)
+      recent.remove({0, recent.first() + 1});
+    taken = taken - recent;
     if (archives_.lacking(state, taken).empty()) store_.end_urgency(log, taken);
   }
   const LogStanding stands = standing_of(log);
-  for (Alarms* alarms : {&gates.alarms, &gates.by_lifeline}) {
+  for (Alarms* alarms :
+       {&gates.alarms, &gates.by_lifeline, &gates.to_failed.front(), &gates.to_failed.back()}) {
     alarms->review(stands.state, context_.now);
     look_at_.no_later_than(alarms->again_at);
   }
@@ -220,16 +221,20 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   const bool own = log.device == context_.self();
   const bool upload = rule.to != To::far_holder;
   if (!around.spare || !own) look_at_.no_later_than(context_.now + kLookForAWayEvery);
-  if (rule.to == To::each_gateway)
+  RangeSet unshown;
+  if (rule.to == To::each_gateway) {
+    if (const Alarms* failed = next_to_show(gates, places).first)
+      unshown = places - failed->sent - failed->shown;
     places = places -
              (gates.alarms.sent & (archives_.lifeline() != nullptr ? gates.by_lifeline : gates.alarms).sent);
+  }
   if (rule.priority != Priority::alarms)
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
   places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
   if (const LogState& state = store_.state(log); rule.to == To::each_gateway) {
     // Those that only wait for news of a cut must not stand before others.
     const RangeSet twice = places & held_twice(state.copies, Copy::Kind::archive);
-    return !twice.empty() && archives_.lacking(state, twice).empty() ? places - twice : places;
+    return unshown | (!twice.empty() && archives_.lacking(state, twice).empty() ? places - twice : places);
   }
   // An heir first learns whether the archives have its entries, as they mostly do.
   if (!upload)
@@ -316,6 +321,17 @@ void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }
 
+std::pair<Mover::Alarms*, const net::Route*> Mover::next_to_show(Gates& gates, const RangeSet& places) const {
+  for (std::size_t rank = 0; rank < gates.to_failed.size(); ++rank) {
+    const net::Route* route = archives_.failed_archive(rank);
+    if (route == nullptr) break;
+    Alarms& alarms = gates.to_failed[rank];
+    if (std::exchange(alarms.sent_to, route->advert.gateway) != route->advert.gateway) alarms.shown = {};
+    if (!(places - alarms.sent - alarms.shown).empty()) return {&alarms, route};
+  }
+  return {};
+}
+
 void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   Gates& gates = indebted_[whole.log];
   const Nanos age = context_.now - birth_of(whole.log, whole.places.end() - 1);
@@ -330,36 +346,35 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   const net::Route* route = archives_.lifeline();
   const bool by_lifeline =
       route != nullptr && !state.not_at(route->advert.gateway, whole.places - gates.by_lifeline.sent).empty();
-  Alarms& alarms = by_lifeline ? gates.by_lifeline : gates.alarms;
-  Debt debt{whole.log, whole.places - alarms.sent};
+  const auto [to_failed, way_to_failed] = next_to_show(gates, whole.places);
+  Alarms& alarms = to_failed != nullptr ? *to_failed : by_lifeline ? gates.by_lifeline : gates.alarms;
+  Debt debt{whole.log, whole.places - alarms.sent - alarms.shown};
   // Those that no gateway has must not wait for one that is slow to take the rest.
   if (const RangeSet unheard = debt.places - state.archived(); !unheard.empty()) debt.places = unheard;
-  if (!by_lifeline && archives_.first() == nullptr) {
-    route = archives_.failed_archive(alarms.turn);
-    if (route == nullptr || (debt.places - state.archived()).empty()) return;
-    // None of them will be taken, so old ones must not stand before the rest for ever.
-    const RangeSet unshown = debt.places - alarms.shown;
-    debt.places = unshown.empty() ? RangeSet(debt.places.end() - 1, debt.places.end()) : unshown;
+  if (to_failed != nullptr) {
+    route = way_to_failed;
   } else if (!by_lifeline) {
-    const std::vector<const net::Route*> routes = archives_.lacking(state, debt.places);
+    std::vector<const net::Route*> routes = archives_.lacking(state, debt.places);
     if (routes.empty()) return;
-    const bool has_just_failed = !alarms.failed.empty() && routes[0]->advert.gateway == alarms.failed.back();
-    route = has_just_failed && routes.back() != route ? routes.back() : routes[0];
+    // The one that has gone longest without failing.
+    for (const DeviceId failed : alarms.failed) {
+      const auto is_it = [&](const net::Route* each) { return each->advert.gateway == failed; };
+      if (const auto it = std::ranges::find_if(routes, is_it); it != routes.end()) {
+        const net::Route* last = *it;
+        routes.erase(it);
+        routes.push_back(last);
+      }
+    }
+    route = routes[0];
   }
   const std::size_t bytes = allowed(Uptime{}, Way::inward, rule.priority);
   if (bytes == 0) return;
   alarms.sent_to = route->advert.gateway;
   debt.places = state.not_at(alarms.sent_to, debt.places);
-  const bool only_shows = !route->advert.archiving;
-  const Nanos wait = archives_.send_alarm(job_for(rule, debt, bytes), *route, alarms.turn,
-                                          [this, log = debt.log, only_shows](const Archives::Result& result) {
-                                            if (const auto owed = indebted_.find(log);
-                                                only_shows && result.turned_back && owed != indebted_.end())
-                                              owed->second.alarms.shown =
-                                                  owed->second.alarms.shown | result.sent;
-                                            on_upload(log, result);
-                                          });
-  alarms.sent = alarms.sent | (only_shows ? whole : debt).places;
+  const Nanos wait = archives_.send_alarm(
+      job_for(rule, debt, bytes), *route, alarms.turn,
+      [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
+  alarms.sent = alarms.sent | debt.places;
   alarms.again_at.no_later_than(context_.now +
                                 std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
@@ -388,7 +403,13 @@ void Mover::pay_archive(const CopyRule& rule, const Debt& whole) {
 void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   look_at_ = context_.now;
   watch_.on_upload(log, result);
-  if (!indebted_.contains(log) || !result.refused || !result.is_spare) return;
+  if (!indebted_.contains(log)) return;
+  for (Alarms& alarms : indebted_[log].to_failed) {
+    if (alarms.sent_to != result.shown_by) continue;
+    alarms.shown = alarms.shown | result.sent;
+    alarms.sent = {};
+  }
+  if (!result.refused || !result.is_spare) return;
   // A second copy that is refused must hold up nothing else.
   indebted_[log].by_rule.back() = {0, context_.now + kCopyRules.back().gathering(terrain()).every};
   if (log.device == context_.self() || lost_.since(log.device)) return;

@@ -66,14 +66,15 @@ class Mover {
     unsigned turn = 0;
     DeviceId sent_to = 0;
     net::Path failed;  ///< The gateways that have let a turn pass, the latest last.
-    RangeSet shown;    ///< A gateway whose archive has failed seems to have had these.
+    RangeSet shown;    ///< `sent_to` has had these, though its archive has failed.
 
     void review(const LogState& state, Uptime now);
   };
   struct Gates {
     std::array<Gate, kCopyRuleCount> by_rule;
     Alarms alarms;
-    Alarms by_lifeline;  ///< Apart, so that a false one delays nothing.
+    Alarms by_lifeline;               ///< Apart, so that a false one delays nothing.
+    std::array<Alarms, 2> to_failed;  ///< For the nearest gateways whose archives have failed.
   };
   struct Debt {
     LogId log;
@@ -104,6 +105,9 @@ class Mover {
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, const Debt& debt);
+  /// The gateway with a failed archive that is next owed any of these, and the way there. Null if there is
+  /// none.
+  std::pair<Alarms*, const net::Route*> next_to_show(Gates& gates, const RangeSet& places) const;
   void pay_alarm(const CopyRule& rule, const Debt& whole);
   void pay_archive(const CopyRule& rule, const Debt& whole);
   void on_upload(const LogId& log, const Archives::Result& result);

@@ -47,9 +47,7 @@ std::vector<const Copy*> Safety::far_copies(const Place& place) const {
 
 Seq Safety::first_owed(const LogId& log) const {
   const LogState& state = store_.state(log);
-  // Of more than two gateways, the two that have an alarm may be behind a cut.
-  RangeSet alarms = state.urgent;
-  if (!context_.has_many_gateways()) alarms = alarms - held_twice(state.copies, Copy::Kind::archive);
+  const RangeSet alarms = state.urgent - held_twice(state.copies, Copy::Kind::archive);
   const RangeSet owed = exposed(log) | state.unwritten | (context_.has_gateways() ? alarms : RangeSet());
   return owed.empty() ? state.end : owed.first();
 }

@@ -88,8 +88,13 @@ void Archiver::on_request(net::Packet packet) {
       std::ranges::find_if(opened->entries, [](const StoredEntry& one) { return one.entry.is_urgent(); });
   const bool is_alarm = alarm != opened->entries.end();
   // The control room must see an alarm even if no archive can keep it. Nobody waits for that batch.
-  if (is_alarm && !peers_.archiving)
+  if (is_alarm && !peers_.archiving) {
     output_.push_back({SecondArchive::kUnasked, opened->challenge.log, rows_of(*opened)});
+    Writer out = start_reply(Reply::statements);
+    write_statement(out, {.signer = context_.self(), .no_room = true}, opened->challenge, context_.macs,
+                    context_);
+    return forwarder_.send(packet.reply(Topic::answer, out.take()));
+  }
   if (!peers_.archiving || !has_place_for(opened->payer, is_alarm))
     return forwarder_.send(packet.reply(Topic::failure));
   for (const StoredEntry& entry : opened->entries) {

@@ -56,6 +56,7 @@ struct LogState {
   std::vector<Copy> copies;
   RangeSet far;        ///< They have gone as far as they need, unless `Safety` doubts it.
   RangeSet urgent;     ///< Alarms that are still pressed on.
+  Uptime alarm_at;     ///< When the last of those came, in this start.
   RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.
 
   // These are kept for the device's own logs.

@@ -332,7 +332,10 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   if (!put.had) state.unwritten.add(place);
   if (is_own_stamps(log) && (log.boot != context_.boot() || put.repair)) state.spare(RangeSet(place));
   if (!own && std::ranges::count(receipts, context_.self(), &Receipt::holder) > 0) state.entrusted.add(place);
-  if (open.entry.is_urgent() && !came_back && !put.repair) state.urgent.add(place);
+  if (open.entry.is_urgent() && !came_back && !put.repair) {
+    state.urgent.add(place);
+    state.alarm_at = context_.now;
+  }
   state.stored.add(place);
   state.lost.remove(place);
   state.erased.remove(place);
@@ -688,7 +691,13 @@ void LogStore::note_past_ration(const LogId& log, Seq seq) {
 void LogStore::relieve(const LogId& log, Seq end, bool rest_is_owed) {
   if (!logs_.contains(log)) return;
   if (rest_is_owed) update(log, [](LogState& changed) { changed.entrusted = changed.stored; });
-  logs_[log].entrusted.remove({0, end});
+  LogState& state = logs_[log];
+  RangeSet clear(0, end);
+  // Of more than two gateways, the two that have an alarm may be behind a cut.
+  constexpr Seq kRecentEntries = 1024;
+  if (context_.has_many_gateways() && context_.now - state.alarm_at < kGoneAfter)
+    clear = clear - (state.urgent - RangeSet(0, end - std::min(end, kRecentEntries)));
+  state.entrusted = state.entrusted - clear;
 }
 
 void LogStore::note_oversize(const LogId& log, Seq seq) {
