@@ -1,6 +1,6 @@
 """A battery device on 802.15.4 has CHANNELS geophones, each with its label. In their swarm, it raises a gas alarm.
 
-"An urgent stamp is signed at once, even while the device refuses others for lack of radio time." Only repeats are refused.
+"An urgent stamp is signed at once, even while the device refuses others for lack of radio time."
 With CONTROL=1 the tremors share a label. KEYED=1 gives them retry keys.
 """
 
