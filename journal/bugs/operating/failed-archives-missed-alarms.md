@@ -14,10 +14,14 @@ Alarms went to such a gateway only if there was no other. It answered with a fai
 
 It answers an alarm with a statement under its MAC, which lists no log. A device owes each alarm to the two nearest such gateways until they have so answered.
 
+A second tester (a model) broke the first version in three ways. An alarm that the gateway had archived before it failed was owed for ever, in empty requests. A shown alarm stood before those of other logs. And a gateway that restarted on a full disk was not told again, as it now is when its edition changes.
+
+With two sound gateways in reach, relays do not pass a failed one's advert on. That is O741.
+
 ## Test
 
-`fleet/failed_archive_is_passed_by.py` and `fleet/failed_archive_shows_only_the_last_alarm.py`.
+`fleet/failed_archive_*.py`, `fleet/shown_alarm_stands_before_other_logs.py` and `fleet/restart_on_a_full_disk_loses_an_alarm.py`.
 
 ## Cost
 
-One more journey for each such gateway. An alarm that has been shown is no longer repeated.
+One more journey for each such gateway.

@@ -14,6 +14,8 @@ A device took only the first answer to a call, and then stopped passing the call
 
 In part. An answer with a later round replaces the one taken, and only the word of a gateway in reach ends a call. The same seeds took 15 to 31 s.
 
+With ways to each piece of the cable, seeds 1 to 12 took 3 to 29 s, but for 30.3 and 46.8.
+
 What is left: until the working gateway begins its next round, a dead one's last may be the later. Having a call begin a round would let a stranger cut the health reports short.
 
 ## Test

@@ -223,8 +223,13 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   if (!around.spare || !own) look_at_.no_later_than(context_.now + kLookForAWayEvery);
   RangeSet unshown;
   if (rule.to == To::each_gateway) {
-    if (const Alarms* failed = next_to_show(gates, places).first)
+    if (const Alarms* failed = next_to_show(log, places).first)
       unshown = places - failed->sent - failed->shown;
+    if (archives_.first() == nullptr && archives_.lifeline() == nullptr &&
+        archives_.failed_archive(0) != nullptr) {
+      call_for(log, places);
+      return unshown;
+    }
     places = places -
              (gates.alarms.sent & (archives_.lifeline() != nullptr ? gates.by_lifeline : gates.alarms).sent);
   }
@@ -321,15 +326,26 @@ void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }
 
-std::pair<Mover::Alarms*, const net::Route*> Mover::next_to_show(Gates& gates, const RangeSet& places) const {
+std::pair<Mover::Alarms*, const net::Route*> Mover::next_to_show(const LogId& log, const RangeSet& places) {
+  Gates& gates = indebted_[log];
   for (std::size_t rank = 0; rank < gates.to_failed.size(); ++rank) {
     const net::Route* route = archives_.failed_archive(rank);
     if (route == nullptr) break;
     Alarms& alarms = gates.to_failed[rank];
     if (std::exchange(alarms.sent_to, route->advert.gateway) != route->advert.gateway) alarms.shown = {};
-    if (!(places - alarms.sent - alarms.shown).empty()) return {&alarms, route};
+    if (std::exchange(alarms.edition, route->advert.edition) != route->advert.edition) alarms.shown = {};
+    if (!store_.state(log).not_at(alarms.sent_to, places - alarms.sent - alarms.shown).empty())
+      return {&alarms, route};
   }
   return {};
+}
+
+void Mover::call_for(const LogId& log, const RangeSet& places) {
+  if (context_.now - birth_of(log, places.end() - 1) >= net::Lifeline::kNeededFor ||
+      (places - store_.state(log).archived()).empty())
+    return;
+  archives_.call();
+  look_at_.no_later_than(context_.now + kLookForAWayEvery);
 }
 
 void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
@@ -339,14 +355,11 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
                               ? gates.by_lifeline.turn > 0
                               : gates.alarms.turn > 0 || archives_.first() == nullptr;
   const LogState& state = store_.state(whole.log);
-  if (has_failed && age < net::Lifeline::kNeededFor && !(whole.places - state.archived()).empty()) {
-    archives_.call();
-    look_at_.no_later_than(context_.now + kLookForAWayEvery);
-  }
+  if (has_failed) call_for(whole.log, whole.places);
   const net::Route* route = archives_.lifeline();
   const bool by_lifeline =
       route != nullptr && !state.not_at(route->advert.gateway, whole.places - gates.by_lifeline.sent).empty();
-  const auto [to_failed, way_to_failed] = next_to_show(gates, whole.places);
+  const auto [to_failed, way_to_failed] = next_to_show(whole.log, whole.places);
   Alarms& alarms = to_failed != nullptr ? *to_failed : by_lifeline ? gates.by_lifeline : gates.alarms;
   Debt debt{whole.log, whole.places - alarms.sent - alarms.shown};
   // Those that no gateway has must not wait for one that is slow to take the rest.

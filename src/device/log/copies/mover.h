@@ -65,8 +65,9 @@ class Mover {
     Deadline again_at;
     unsigned turn = 0;
     DeviceId sent_to = 0;
-    net::Path failed;  ///< The gateways that have let a turn pass, the latest last.
-    RangeSet shown;    ///< `sent_to` has had these, though its archive has failed.
+    net::Path failed;           ///< The gateways that have let a turn pass, the latest last.
+    RangeSet shown;             ///< `sent_to` has had these, though its archive has failed.
+    std::uint16_t edition = 0;  ///< Its own at that time. On a full disk, a restart loses them.
 
     void review(const LogState& state, Uptime now);
   };
@@ -107,7 +108,9 @@ class Mover {
   void pay_far(const CopyRule& rule, const Debt& debt);
   /// The gateway with a failed archive that is next owed any of these, and the way there. Null if there is
   /// none.
-  std::pair<Alarms*, const net::Route*> next_to_show(Gates& gates, const RangeSet& places) const;
+  std::pair<Alarms*, const net::Route*> next_to_show(const LogId& log, const RangeSet& places);
+  /// Seeks another gateway for alarms that no archive has, while they are new.
+  void call_for(const LogId& log, const RangeSet& places);
   void pay_alarm(const CopyRule& rule, const Debt& whole);
   void pay_archive(const CopyRule& rule, const Debt& whole);
   void on_upload(const LogId& log, const Archives::Result& result);
