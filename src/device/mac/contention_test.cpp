@@ -81,13 +81,14 @@ TEST(Contention, RecordsLeaveTheAirToAMineThatSeeksItsTimeButDoNotStop) {
 
 TEST(Contention, OnFewChannelsWholeTrainsOfRecordsLeaveACrowdsAirToItsStamps) {
   constexpr Nanos kTrain = 12 * kExchange;
-  for (const std::int64_t channels : {4, 5, 6}) {
+  for (const std::int64_t channels : {4, 5, 6, 7}) {
     for (const DeviceId neighbours : {14U, 24U, 30U}) {
       Neighbourhood crowd(channels, neighbours, Demand::stamps);
       crowd.context.crowd = neighbours;
       crowd.contention.charge(Share::records, crowd.now, kTrain);
       const Nanos rest = crowd.contention.earliest(Share::records) - crowd.now;
-      EXPECT_LT((neighbours + 1) * kTrain, rest / 10) << channels << " " << neighbours;
+      // With seven, messages have four channels to themselves.
+      EXPECT_LT((neighbours + 1) * kTrain, rest / (channels == 7 ? 4 : 10)) << channels << " " << neighbours;
       EXPECT_LT(rest, 30 * kSecond);
       EXPECT_GT((neighbours + 1) * crowd.air_taken(Share::stamps), 0.6);
     }

@@ -1,6 +1,6 @@
 """A fall parts the last two battery devices of a tunnel from the rest, for two hours.
 
-Right: once half an hour has passed, they draw no more than twice what they did before. In 0.4 they drew a quarter
+Right: once half an hour has passed, they draw at most half as much again as before. In 0.4 they drew a quarter
 more. With CONTROL=1 the cut heals after five minutes. SEED chooses another seed.
 """
 
@@ -18,4 +18,4 @@ def case(folder: Path) -> None:
     calm = currents(folder / "calm", 360, "duration_s = 900\nsettle_s = 300\n", seed=seed)[-1]
     alone = currents(folder / "cut", 360, "duration_s = 7500\nsettle_s = 2200\nsample_s = 10\n", cut, seed)[-1]
     print(f"{calm:.2f} mA in calm, and {alone:.2f} mA after the cut")
-    require(alone <= 2 * calm, f"the last device goes from {calm:.2f} to {alone:.2f} mA")
+    require(alone <= 1.5 * calm, f"the last device goes from {calm:.2f} to {alone:.2f} mA")
