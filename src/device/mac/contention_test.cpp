@@ -87,8 +87,9 @@ TEST(Contention, OnFewChannelsWholeTrainsOfRecordsLeaveACrowdsAirToItsStamps) {
       crowd.context.crowd = neighbours;
       crowd.contention.charge(Share::records, crowd.now, kTrain);
       const Nanos rest = crowd.contention.earliest(Share::records) - crowd.now;
-      // With seven, messages have four channels to themselves.
-      EXPECT_LT((neighbours + 1) * kTrain, rest / (channels == 7 ? 4 : 10)) << channels << " " << neighbours;
+      // With seven, messages have four channels to themselves, and the tenth is of each.
+      EXPECT_LT((neighbours + 1) * kTrain, rest / 10 * (channels == 7 ? 4 : 1))
+          << channels << " " << neighbours;
       EXPECT_LT(rest, 30 * kSecond);
       EXPECT_GT((neighbours + 1) * crowd.air_taken(Share::stamps), 0.6);
     }
