@@ -24,8 +24,9 @@ void Relapses::run() {
       watched = watched_.insert(watched, {log, is_current ? 0 : state.end});
     }
     review(*watched, state, owed);
-    for (const DeviceId holder : watched->untold) {
-      if (context_.peer(holder) != nullptr && left-- > 0) tell(log, holder, watched->clear);
+    for (const Heir& heir : watched->heirs) {
+      const RadioPeer* holder = context_.peer(heir.device);
+      if (holder != nullptr && heir.told != holder->boot && left-- > 0) tell(log, *holder, watched->clear);
     }
   }
 }
@@ -37,21 +38,22 @@ void Relapses::review(Watched& watched, const LogState& state, Seq owed) {
   if (watched.has_fallen) watched.once_clear = std::max(watched.once_clear, before);
   if (std::min(before, owed) >= watched.once_clear) return;
   for (const Copy& copy : state.copies) {
-    if (copy.kind == Copy::Kind::near && copy.held.end() > std::min(before, owed) &&
-        !net::contains(watched.untold, copy.device))
-      watched.untold.push_back(copy.device);
+    if (copy.kind != Copy::Kind::near || copy.held.end() <= std::min(before, owed)) continue;
+    std::erase_if(watched.heirs, [&](const Heir& heir) { return heir.device == copy.device; });
+    watched.heirs.push_back({copy.device});
   }
 }
 
-void Relapses::tell(const LogId& log, DeviceId holder, Seq clear) {
-  replicator_.start({.heading = net::Heading::to(holder),
+void Relapses::tell(const LogId& log, const RadioPeer& holder, Seq clear) {
+  replicator_.start({.heading = net::Heading::to(holder.device),
                      .priority = Priority::health,
                      .log = log,
                      .request = {.clear_before = clear, .owed_again = true},
                      .patience = kLookEvery / 2},
                     [this, log, holder](const Replicator::Outcome& outcome) {
-                      if (outcome.by(holder) != nullptr)
-                        std::erase(std::ranges::find(watched_, log, &Watched::log)->untold, holder);
+                      if (outcome.by(holder.device) == nullptr) return;
+                      std::vector<Heir>& heirs = std::ranges::find(watched_, log, &Watched::log)->heirs;
+                      std::ranges::find(heirs, holder.device, &Heir::device)->told = holder.boot;
                     });
 }
 

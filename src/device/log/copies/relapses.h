@@ -16,17 +16,21 @@ class Relapses {
   void run();
 
  private:
+  struct Heir {
+    DeviceId device = 0;
+    std::optional<BootId> told;  ///< Only that start knows: it may not have saved it.
+  };
   /// The present log, or an earlier one that is not all clear.
   struct Watched {
     LogId log;
     Seq clear = 0;            ///< What its holders may believe.
     Seq once_clear = 0;       ///< Until it is back there, they hear of each change.
     bool has_fallen = false;  ///< At the last look. A far holder may only have been slow to answer.
-    net::Path untold;
+    std::vector<Heir> heirs;
   };
 
   static void review(Watched& watched, const LogState& state, Seq owed);
-  void tell(const LogId& log, DeviceId holder, Seq clear);
+  void tell(const LogId& log, const RadioPeer& holder, Seq clear);
 
   Context& context_;
   const LogStore& store_;

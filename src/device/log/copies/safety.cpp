@@ -48,7 +48,11 @@ std::vector<const Copy*> Safety::far_copies(const Place& place) const {
 Seq Safety::first_owed(const LogId& log) const {
   const LogState& state = store_.state(log);
   const RangeSet alarms = state.urgent - held_twice(state.copies, Copy::Kind::archive);
-  const RangeSet owed = exposed(log) | state.unwritten | (context_.has_gateways() ? alarms : RangeSet());
+  // It cannot speak for entries that have yet to come back to this disk.
+  const RangeSet absent =
+      RangeSet(0, state.end) - state.stored - state.erased - safely_archived(state.copies);
+  const RangeSet owed =
+      exposed(log) | state.unwritten | absent | (context_.has_gateways() ? alarms : RangeSet());
   return owed.empty() ? state.end : owed.first();
 }
 
