@@ -132,7 +132,7 @@ const Path& Surroundings::in_range(DeviceId anchor, const Path& links) const {
 }
 
 // One new device beside the surveyed ones opens no way, but a run of them may.
-bool Surroundings::is_off_the_survey() const {
+bool Surroundings::is_off_the_survey(DeviceId other) const {
   const auto is_placed = [&](DeviceId device) {
     return !context_.is_vehicle(device) && !context_.roster().links(device).empty();
   };
@@ -141,20 +141,28 @@ bool Surroundings::is_off_the_survey() const {
   const DeviceId self = context_.self();
   const DeviceId anchor = is_placed(self) ? self : placed->device;
   const Path links = context_.roster().links(anchor);
-  return std::ranges::any_of(known_, [&](const Known& one) {
-    // A liar can repeat the beacons of devices that are out of range.
-    if (one.device == anchor || contains(links, one.device) || !contains(heard_by(one.device), self))
-      return false;
-    if (!is_placed(one.device)) return anchor != self;
-    const int hops = surveyed_hops(anchor, one.device);
-    return hops == 0 || hops > kMostHopsOfALink || !contains(in_range(anchor, links), one.device);
-  });
+  if (other == anchor || contains(links, other)) return false;
+  if (!is_placed(other)) return anchor != self;
+  const int hops = surveyed_hops(anchor, other);
+  return hops == 0 || hops > kMostHopsOfALink || !contains(in_range(anchor, links), other);
 }
 
-// It falls with each device that it passes, so it dies out once its cause is gone.
+void Surroundings::note_strays() {
+  std::erase_if(strays_, [&](DeviceId stray) { return !is_off_the_survey(stray); });
+  for (const Known& one : known_) {
+    // A liar can repeat the beacons of devices that are out of range.
+    if (strays_.size() < kMaxKnown && !contains(strays_, one.device) &&
+        contains(heard_by(one.device), context_.self()) && is_off_the_survey(one.device))
+      strays_.push_back(one.device);
+  }
+}
+
+// A way outlasts the devices that showed it, so only a new survey ends the doubt at its source. It falls
+// with each device that it passes, and so dies out then.
 void Surroundings::review_doubt() {
   if (std::exchange(doubt_version_, context_.roster().version()) == context_.roster().version()) return;
-  std::size_t doubt = !vehicle_ && is_off_the_survey() ? kReachOfADoubt : 0;
+  if (!vehicle_) note_strays();
+  std::size_t doubt = strays_.empty() ? 0 : kReachOfADoubt;
   for (const Known& one : known_) {
     if (one.doubt > doubt)
       doubt = std::max(

@@ -91,7 +91,8 @@ class Surroundings {
   void refresh();
   /// Those that it could hear along the surveyed tunnels, if it is the `anchor` or lies beside that.
   [[nodiscard]] const Path& in_range(DeviceId anchor, const Path& links) const;
-  [[nodiscard]] bool is_off_the_survey() const;
+  [[nodiscard]] bool is_off_the_survey(DeviceId other) const;
+  void note_strays();
   void review_doubt();
   void locate_all();
   void tell();
@@ -103,6 +104,7 @@ class Surroundings {
   std::size_t sides_before_a_loss_ = 0;  ///< Until it has had that many neighbours again.
   bool asks_all_ = false;
   Uptime ask_all_at_;
+  Path strays_;                                 ///< Heard since this start by a way that the survey lacks.
   std::size_t doubt_ = 0;                       ///< How many devices further the doubt of the survey reaches.
   std::optional<std::uint32_t> doubt_version_;  ///< Of the roster, unless a list has changed since.
   std::uint64_t edition_ = 1;                   ///< Grows as `known_` changes.

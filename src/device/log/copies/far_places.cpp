@@ -54,6 +54,9 @@ void FarPlaces::forget() {
 
 void FarPlaces::run() {
   has_listened_ = has_listened_ || surroundings_.knows_places();
+  // A device that was frozen may have missed the news of an opening.
+  const Nanos listened = surroundings_.listened();
+  if (std::exchange(listened_, listened) > listened) forget();
   if (!look_at_.due(context_.now)) return;
   look_at_ = context_.now + kLookEvery;
   if (context_.is_vehicle(context_.self()) || replicator_.is_crowded()) return;
@@ -62,8 +65,9 @@ void FarPlaces::run() {
       if (copy.kind != Copy::Kind::far || is_surveyed(copy) || context_.now < walked(copy.device).again_at ||
           ((copy.held & state.far & state.stored) - safely_archived(state.copies)).empty())
         continue;
-      return surroundings_.is_plain(2) ? walk({Rule::away, copy.way}, copy.device, 0)
-                                       : on_walked(nullptr, 0, copy.device, 0);
+      if (surroundings_.is_plain(2)) return walk({Rule::away, copy.way}, copy.device, 0);
+      walked(copy.device).distance = 0;
+      return on_walked(nullptr, 0, copy.device, 0);
     }
   }
 }
