@@ -20,7 +20,8 @@ void FeedFamilies::note(DeviceId anchor, FeedSource source, bool flagged, Counte
   std::erase_if(named_, [&](const Named& each) { return std::abs(now - each.heard) > kKeptFor; });
   auto own = std::ranges::find(named_, anchor, &Named::anchor);
   if (own == named_.end()) {
-    own = named_.size() < kMostNamed ? named_.emplace(own) : std::ranges::min_element(named_, {}, &Named::heard);
+    own = named_.size() < kMostNamed ? named_.emplace(own)
+                                     : std::ranges::min_element(named_, {}, &Named::heard);
     *own = {anchor, now};
   }
   own->heard = now;
@@ -43,11 +44,15 @@ void FeedFamilies::join() {
   for (Named& each : named_) each.family = each.sources[0].server;
   for (const Named& one : named_) {
     for (const Named& other : named_) {
-      if (&one == &other || !(one.sources[0].meets(other.sources[0]) || one.sources[1].meets(other.sources[1]))) continue;
+      if (&one == &other ||
+          !(one.sources[0].meets(other.sources[0]) || one.sources[1].meets(other.sources[1])))
+        continue;
       shared_ = true;
       const std::uint32_t ended = other.family;
       if (ended == family(self_) || (one.flagged && !other.flagged)) continue;
-      for (Named& each : named_) { if (each.family == ended && (each.flagged || !other.flagged)) each.family = one.family; }
+      for (Named& each : named_) {
+        if (each.family == ended && (each.flagged || !other.flagged)) each.family = one.family;
+      }
     }
   }
 }

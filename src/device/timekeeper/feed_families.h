@@ -4,8 +4,8 @@
 #include <array>
 #include <vector>
 
-#include "device/timekeeper/feed_source.h"
 #include "device/links/neighbour.h"
+#include "device/timekeeper/feed_source.h"
 
 namespace meshtime {
 
