@@ -476,6 +476,30 @@ TEST(Restart, APairSharesAGroupAgainAfterOneOfThemRestarts) {
   }
 }
 
+// On rough links, members come to know each other's rates at different times, and so answer invitations late.
+TEST(Restart, NoMemberWaitsInAGroupThatTheOthersNeverJoined) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    TestRoom room(4, 0, seed);
+    room.reach = 2;
+    room.jitter = 3 * kMillisecond;
+    std::array<int, 4> alone_for_s{};
+    for (int second = 0; second < 120; ++second, room.run(kSecond)) {
+      for (DeviceId device = 0; device < alone_for_s.size(); ++device) {
+        const Datum* datum = room.nodes[device].keeper->datum();
+        const auto follows = [&](const TestRoom::Node& node) {
+          return node.keeper->datum() != nullptr && node.keeper->datum()->group == datum->group;
+        };
+        const bool waits = datum != nullptr && room.answer(device).reason == Reason::no_quorum;
+        alone_for_s[device] =
+            waits && std::ranges::count_if(room.nodes, follows) == 1 ? alone_for_s[device] + 1 : 0;
+        EXPECT_NE(alone_for_s[device], 10) << "seed " << seed;
+      }
+    }
+    for (DeviceId device = 0; device < alone_for_s.size(); ++device)
+      EXPECT_EQ(room.answer(device).status, Status::synchronized) << "seed " << seed;
+  }
+}
+
 TEST(Restart, OneDiskThatWorksKeepsARoomInTime) {
   TestRoom room(6, 0, 3);
   room.run(100 * kSecond);

@@ -111,6 +111,7 @@ class TestRoom {
   bool feeds = true;
   Nanos jitter = 0;      ///< Each frame is later than the floor by up to this.
   Nanos feed_gap_s = 1;  ///< The second feed is half of that behind the first.
+  DeviceId reach = ~0U;  ///< They stand in a row, and each hears this many others each way.
   std::vector<Accusation> accusations;
   Bytes last_trail;
   /// Sees each message that a device sends. False keeps it off the air.
@@ -148,8 +149,8 @@ class TestRoom {
         node.keeper->on_sent(message.stamp_token, counter(device), message.body.size());
       if (node.cut_off || (tap && !tap(device, message))) continue;
       for (DeviceId to = 0; to < nodes.size(); ++to) {
-        if (to != device && !nodes[to].cut_off && !nodes[to].paused && nodes[to].side == node.side)
-          inject(to, message);
+        if (to == device || std::max(to, device) - std::min(to, device) > reach) continue;
+        if (!nodes[to].cut_off && !nodes[to].paused && nodes[to].side == node.side) inject(to, message);
       }
     }
     return std::max<Nanos>(now, std::llround(node.clock.when(node.keeper->next_timer().ns))) +
