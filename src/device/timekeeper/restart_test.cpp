@@ -500,6 +500,43 @@ TEST(Restart, NoMemberWaitsInAGroupThatTheOthersNeverJoined) {
   }
 }
 
+void reboot_in_good_order(TestRoom& room, std::span<const DeviceId> devices) {
+  for (const DeviceId device : devices) room.nodes[device].keeper->begin_stop(room.counter(device));
+  const auto stops = [&](DeviceId device) {
+    TestRoom::Node& node = room.nodes[device];
+    return node.paused = node.paused || node.keeper->may_stop(room.counter(device));
+  };
+  while (std::ranges::count_if(devices, stops) < std::ssize(devices)) room.run(kSecond);
+  for (const DeviceId device : devices) {
+    room.nodes[device].paused = false;
+    room.start(device, 0);
+  }
+}
+
+TEST(Restart, TwoRebootsInASpellOfLateFramesLeaveNoMarginAndNoOtherRate) {
+  const MineRules rules{.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm, .wander_ppb_s = 100}};
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    TestRoom room(5, 0, seed, rules);
+    room.jitter = 300 * kMicrosecond;
+    for (TestRoom::Node& node : room.nodes) node.clock = {};
+    start_all(room);
+    ASSERT_TRUE(first_time(room, 120 * kSecond, 3));
+    room.run(room.random.below(40 * kSecond));
+    room.late = 100 * kMillisecond;
+    room.run(20 * kSecond);
+    reboot_in_good_order(room, std::array{0U, 1U});
+    room.run(100 * kSecond);
+    room.late = 0;
+    room.run(200 * kSecond);
+    const Answer answer = room.answer(3);
+    EXPECT_LT(answer.interval.value().half_width(), 20 * kMillisecond) << "seed " << seed;
+    room.run(40 * kSecond);
+    EXPECT_LT(std::abs(room.answer(3).time.value() - answer.time.value() - 40 * kSecond),
+              drift(40 * kSecond, 15 * kPpm))
+        << "seed " << seed;
+  }
+}
+
 TEST(Restart, OneDiskThatWorksKeepsARoomInTime) {
   TestRoom room(6, 0, 3);
   room.run(100 * kSecond);

@@ -99,7 +99,9 @@ void Steering::take_part(const Situation& situation, bool steady, Nanos elapsed)
   const bool was_astray = std::exchange(astray_ppb_, std::nullopt).has_value();
   if (view && (young_ || view->summary.guessed()) && !clock_.is_set()) guessed_at_ = situation.now;
   if (situation.truth) guessed_at_.reset();
-  if (!view || !view->live || !steady || !plausible_rate(view->natural_ppb, rules_.ratings)) return;
+  if (!view || !view->live || !steady || view->rate_doubt_ppb > kKnownRatePpb ||
+      !plausible_rate(view->natural_ppb, rules_.ratings))
+    return;
   // A device that keeps mesh time does not take the rate of a group that has only guessed at it.
   if (view->summary.guessed() && clock_.is_set()) return;
   natural_ppb_ = view->natural_ppb;

@@ -77,9 +77,9 @@ class TestRoom {
 
   /// Sends a message from outside, now.
   void inject(DeviceId to, const Message& message) {
-    in_air_.emplace(
-        now + roster->rules().ratings.floor(message.body.size()) + (jitter > 0 ? random.below(jitter) : 0),
-        std::pair(to, message));
+    in_air_.emplace(now + roster->rules().ratings.floor(message.body.size()) + late +
+                        (jitter > 0 ? random.below(jitter) : 0),
+                    std::pair(to, message));
   }
 
   void run(Nanos span) {
@@ -109,7 +109,8 @@ class TestRoom {
   std::deque<Node> nodes;
   Nanos now = 0;
   bool feeds = true;
-  Nanos jitter = 0;      ///< Each frame is later than the floor by up to this.
+  Nanos late = 0;        ///< Each frame is later than the floor by this,
+  Nanos jitter = 0;      ///< and by up to this more.
   Nanos feed_gap_s = 1;  ///< The second feed is half of that behind the first.
   DeviceId reach = ~0U;  ///< They stand in a row, and each hears this many others each way.
   std::vector<Accusation> accusations;

@@ -84,7 +84,7 @@ bool Voter::rules_out(const Footing& group, const Grounds& grounds, Counter now)
 void Voter::forget(Counter now, const std::optional<Undertaking>& saved) {
   pledges_.clear();
   refusal_.reset();
-  last_exact_.reset();
+  last_leased_.reset();
   pledged_until_ = now + longest_lease(rules_) + kSecond;
   forgotten_ = {pledged_until_, saved};
 }
@@ -95,9 +95,11 @@ bool Voter::drop_overtaken(const Footing& group, Counter now) {
     const auto band = group.band({now, std::max(now, ends)});
     return band && ends <= now && group.lease(band->last).exact;
   };
-  if (const auto time = group.time(now); time && group.lease(*time).exact) {
-    if (!last_exact_ || time->width() < last_exact_->cone(now, rules_.ratings).width())
-      last_exact_ = {now, *time};
+  const auto time = group.time(now);
+  if (const auto margin = time ? group.lease(*time).margin : std::nullopt; time && margin) {
+    const Interval<MeshTime> bounds = time->widened(*margin);
+    if (!last_leased_ || bounds.width() < last_leased_->cone(now, rules_.ratings).width())
+      last_leased_ = {now, bounds};
   }
   const auto dropped = std::erase_if(pledges_, [&](const Pledge& pledge) {
     return pledge.group != group.group() && overtaken(pledge.course.span.latest);
@@ -181,7 +183,7 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
   if (binding >= kMaxPledges) offer.obstacle = Obstacle::other_time;
   if (grounds.mark) offer.over_by = grounds.mark->cone(course->span.latest, rules_.ratings).latest;
   if (!offer.settled() && bound_until < now) offer.earlier.bind_until = named(bound_until, *time, now).latest;
-  if (const auto joined = last_exact_ ? joined_until(*last_exact_, group, now) : std::nullopt)
+  if (const auto joined = last_leased_ ? joined_until(*last_leased_, group, now) : std::nullopt)
     offer.earlier.joined_until = named(*joined, *time, now).earliest;
   return offer.obstacle == Obstacle::none ? offer : Offer{offer.obstacle};
 }

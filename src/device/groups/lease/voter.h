@@ -75,8 +75,8 @@ class Voter {
   std::optional<Refusal> refusal_;
   std::vector<Pledge> pledges_;  ///< One for each group that still matters.
   Counter pledged_until_{-kMaxCounter};
-  /// Mesh time under the last exact lease. Like a pledge it allows for no slip, so it counts only as a vote.
-  std::optional<Mark> last_exact_;
+  /// Mesh time under the last narrow lease. Like a pledge it allows for no slip, so it counts only as a vote.
+  std::optional<Mark> last_leased_;
 };
 
 }  // namespace meshtime

@@ -25,8 +25,8 @@ Origin from_group(const GroupView& view, const Situation& situation, const Memor
                 .inherited = true,
                 .on_truth = view.summary.on_truth && situation.truth};
   // Each guess has its own rate, so that of the last group says nothing of it.
-  const bool young = situation.followed_for < kSegment && !view.summary.guessed();
-  const bool unmeasured = young || !plausible_rate(view.natural_ppb, ratings);
+  const bool rough = situation.followed_for < kSegment || view.rate_doubt_ppb > kKnownRatePpb;
+  const bool unmeasured = (rough && !view.summary.guessed()) || !plausible_rate(view.natural_ppb, ratings);
   origin.course.ppb = unmeasured ? memory.natural_ppb.value_or(view.natural_ppb) : view.natural_ppb;
   if (!plausible_rate(origin.course.ppb, ratings))
     origin.course.ppb = local_rate_ppb(*situation.neighbourhood, situation.now);
