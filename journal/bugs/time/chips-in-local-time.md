@@ -11,8 +11,10 @@ Found by an independent tester of the time's fixes (a model). The first three ca
 
 ## Fix
 
-A chip is on its host's date if it is so in any zone. One that is just as far from the date after a reboot as before was not set. A rated chip that has gained a tick on the counter, and is off the date, shows a pause. An unrated one may simply drift so far.
+A chip is on its host's date if it is so in UTC, in the host's zone, or in the zone that the chip was in. A leap of an hour from that is summer time. One that is just as far from the date after a reboot as before was not set. A rated chip that has gained a tick on the counter, and is off the date, shows a pause. An unrated one may simply drift so far.
 
 ## Cost
 
-No chip shows a pause that is within two seconds of a multiple of 15 minutes, up to 14 hours. That is one long pause in 300, and the seeded test no longer draws those. It gains 300 hosts in other zones.
+No chip shows a pause that is within two seconds of an hour, or of the host's offset from UTC.
+
+The first fix allowed any zone, and so missed every pause near a multiple of 15 minutes, or one long pause in 300. The seeded test was made to skip those. It now draws them again, and has 300 more hosts in other zones.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <ctime>
 #include <fstream>
 #include <thread>
 
@@ -79,9 +80,18 @@ bool may_have_set_a_chip(const fs::path& folder) {
   return true;
 }
 
+Nanos local_zone() {
+  tzset();
+  const std::time_t now = read_clock(CLOCK_REALTIME) / kSecond;
+  std::tm local{};
+  return localtime_r(&now, &local) != nullptr ? local.tm_gmtoff * kSecond : 0;
+}
+
 HostReading read_host(std::vector<ChipReading> chips, std::optional<RawTime> as_of = std::nullopt) {
+  const Nanos zone = local_zone();
   const RawTime now = raw_now();
-  return {as_of.value_or(now), read_clock(CLOCK_REALTIME) + (as_of.value_or(now) - now), std::move(chips)};
+  return {as_of.value_or(now), read_clock(CLOCK_REALTIME) + (as_of.value_or(now) - now), std::move(chips),
+          zone};
 }
 
 }  // namespace

@@ -40,6 +40,7 @@ ChipCalendar::ChipCalendar(const MineRules& rules, std::uint64_t run, HostReadin
     base_.tick = kSecond;
     first_less_raw_ = less_raw_ = chip->less_raw;
     lag_ = chip->lag;
+    zone_ = zone_of(past_date(less_raw_));
     ticked_ = chip->ticked.value_or(host_.now);
   }
   base_.shift = tai_from_posix(host_.date) - at(host_.now).ns;
@@ -52,12 +53,17 @@ Nanos ChipCalendar::lag(RawTime now) const {
   return now - *ticked_ < kEdgeLasts ? lag_ : kSecond;
 }
 
-// A chip is set from the host's date, in any zone, which some tools round down to the second. That stands
-// still with the counter, so a chip that leaps ahead of it has run on through a pause.
+// A chip is set from the host's date, which some tools round down to the second. That stands still with the
+// counter, so a chip that leaps ahead of it has run on through a pause. A container may not be told the
+// host's zone, so the chip's own last one will do as well, in summer time or out of it.
 bool ChipCalendar::is_off_date(Nanos less_raw) const {
-  const Nanos past_date = host_.now.ns + less_raw - host_.date;
-  const Nanos off = past_date - zone_of(past_date);
-  return off <= -2 * kSecond || off >= kSecond;
+  constexpr Nanos kHour = 3'600 * kSecond;
+  const Nanos leap = zone_of(less_raw - set_by_ - less_raw_);
+  const std::array zones{Nanos{0}, host_.zone, zone_, zone_ + (std::abs(leap) == kHour ? leap : 0)};
+  return std::ranges::all_of(zones, [&](Nanos zone) {
+    const Nanos off = past_date(less_raw) - zone;
+    return off <= -2 * kSecond || off >= kSecond;
+  });
 }
 
 std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading, bool has_time) {
@@ -75,6 +81,7 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
     const Nanos leap = own->less_raw - set_by_ - less_raw_;
     if (std::abs(leap) > kSecond && !is_off_date(own->less_raw)) {
       set_by_ += leap;
+      zone_ = zone_of(past_date(own->less_raw));
     } else if (leap > kSecond && relies_on_chips(rules)) {
       return "the calendar's chip shows that the host was paused";
     }

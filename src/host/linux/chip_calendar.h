@@ -13,6 +13,7 @@ struct HostReading {
   RawTime now;
   Nanos date = 0;  ///< CLOCK_REALTIME.
   std::vector<ChipReading> chips;
+  Nanos zone = 0;  ///< Its local time less UTC, as far as this process is told.
 };
 
 /// What the device's folder shows of the start before this one.
@@ -54,6 +55,7 @@ class ChipCalendar : public CalendarWitness {
 
  private:
   [[nodiscard]] bool is_off_date(Nanos less_raw) const;
+  [[nodiscard]] Nanos past_date(Nanos less_raw) const { return host_.now.ns + less_raw - host_.date; }
   /// Of the chips that are sound.
   [[nodiscard]] ChipTies ties() const;
   void keep_ties();
@@ -73,6 +75,7 @@ class ChipCalendar : public CalendarWitness {
   Nanos first_less_raw_ = 0;
   Nanos set_by_ = 0;  ///< How far that chip has been set in this start. The calendar does not follow that.
   Nanos lag_ = kSecond;
+  Nanos zone_ = 0;  ///< In which that chip was first seen, or last set.
   CalendarBase base_;
 };
 

@@ -48,7 +48,7 @@ class Host {
     if (event == 4) has_time_ = !has_time_;
     if (event == 5 || event == 6) cut_power(event == 6);
     if (event == 7) restart(0);
-    // A pause looks like a chip that was set if it leaves the chip on the host's date, in some zone.
+    // A pause looks like a chip that was set if it leaves the chip on the host's date.
     const Nanos pause = 3 * kSecond + (random_.below(3'600 * kSecond) >> random_.below(10));
     if (event == 8 && shows(pause)) restart(pause);
     if (event == 9 && shows(pause)) pause_while_running(pause);
@@ -70,8 +70,7 @@ class Host {
   [[nodiscard]] Counter counter() const { return {raw_.ns - origin_}; }
   [[nodiscard]] bool shows(Nanos pause) const {
     return all_sound_ && std::ranges::all_of(chips_, [&](const Chip& chip) {
-             const Nanos past_date = chip.reading + pause - date_;
-             return !chip.hidden && std::abs(past_date - zone_of(past_date)) > 3 * kSecond;
+             return !chip.hidden && std::abs(chip.reading + pause - date_ - zone_) > 3 * kSecond;
            });
   }
 
@@ -84,7 +83,7 @@ class Host {
   }
 
   HostReading read() {
-    HostReading host{raw_, date_};
+    HostReading host{.now = raw_, .date = date_, .zone = zone_};
     for (Chip& chip : chips_) {
       if (chip.hidden) continue;
       chip.was_reset = chip.was_reset || chip.reading < kEarliestChipDate;

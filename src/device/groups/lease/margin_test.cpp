@@ -49,7 +49,7 @@ struct HandOver {
   TestLease later;
 };
 
-TEST(Margin, JoinsAnyTwoGroupsOnExtremeClocks) {
+void join_any_two_groups(bool fed) {
   int closed = 0;
   for (std::uint64_t seed = 0; seed < 4'000; ++seed) {
     Random random(seed);
@@ -60,7 +60,7 @@ TEST(Margin, JoinsAnyTwoGroupsOnExtremeClocks) {
                         .wild = random.below(2) == 0};
     };
     HandOver change(seed, course(), course(), {some_ratings(static_cast<int>(seed))});
-    change.fed = random.below(2) == 0;
+    change.fed = fed;
     ASSERT_TRUE(change.terms(random.below(150 * kSecond))) << seed;
     ASSERT_TRUE(joined(change.earlier, change.later)) << seed;
     const MeshTime exact_from = change.later.grant.exact_from;
@@ -68,6 +68,10 @@ TEST(Margin, JoinsAnyTwoGroupsOnExtremeClocks) {
   }
   EXPECT_GT(closed, 300);
 }
+
+TEST(Margin, JoinsAnyTwoGroupsOnExtremeClocks) { join_any_two_groups(false); }
+
+TEST(Margin, AndSoItDoesWhereFeedsProveAVotersRate) { join_any_two_groups(true); }
 
 TEST(Margin, AnHeirOnTheSameCourseIsExactWithinSecondsOfTheLeaseEnding) {
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
