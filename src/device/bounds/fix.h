@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "device/bounds/ageing.h"
-#include "device/bounds/feed_source.h"
 #include "device/bounds/link.h"
 #include "device/bounds/windows.h"
 #include "device/wire/datum.h"
@@ -24,8 +23,8 @@ struct Witness {
 struct Pulse {
   Nanos reading = 0;
   Interval<Nanos> time;
-  Nanos awaited = 0;  ///< The gap between the pulses of a slow feed, for which each stays news.
-  FeedSource source;
+  Nanos awaited = 0;         ///< The gap between the pulses of a slow feed, for which each stays news.
+  std::uint32_t family = 0;  ///< As in `Source`.
 
   /// See `RulerClaim::origin`.
   [[nodiscard]] std::int64_t origin(Nanos at) const {

@@ -1,7 +1,5 @@
 #include "device/timekeeper/pause_watch.h"
 
-#include "device/bounds/feed_families.h"
-
 namespace meshtime {
 namespace {
 
@@ -19,11 +17,6 @@ bool may_be_a_leap_second(TrueTime at, Nanos ahead) {
 }
 
 }  // namespace
-
-FeedSource feed_of(const Neighbour& neighbour) {
-  Reader in(neighbour.beacon.extra(BeaconExtra::feed_source));
-  return {in.word<std::uint32_t>(), in.word<std::uint32_t>()};
-}
 
 std::optional<MeshTime> PauseWatch::told_by(const Neighbour& neighbour) const {
   Reader in(neighbour.beacon.extra(BeaconExtra::paused));
@@ -43,33 +36,30 @@ std::optional<MeshTime> PauseWatch::shown_by(TrueTime passed, Counter at, const 
 // Each word is a time that had passed when it came, so it rests on no link. Anchors are flagged for just such
 // a leap, so flagged neighbours count all the same.
 std::optional<MeshTime> PauseWatch::review(const std::optional<Pulse>& pulse,
-                                           const Neighbourhood& neighbourhood, const Held& held,
-                                           Counter now) const {
+                                           const Neighbourhood& neighbourhood, const FeedFamilies& families,
+                                           const Held& held, Counter now) const {
   if (liars_ == 0 || !held.mark) return std::nullopt;
   const Mark mark = *held.mark;
   MeshTime least = MeshTime::never();
-  std::vector<FeedSource> words;
-  const auto add = [&](std::optional<MeshTime> time, Counter at, FeedSource source) {
+  std::vector<std::uint32_t> words;
+  const auto add = [&](std::optional<MeshTime> time, Counter at, std::uint32_t family) {
     if (!time) return;
-    words.push_back(source);
+    if (family == 0 || std::ranges::count(words, family) == 0) words.push_back(family);
     least = std::min(least, Mark{at, {*time, *time}}.cone(now, ratings_).earliest);
   };
-  if (pulse) add(shown_by({pulse->time.earliest}, {pulse->reading}, held), {pulse->reading}, pulse->source);
+  if (pulse) add(shown_by({pulse->time.earliest}, {pulse->reading}, held), {pulse->reading}, pulse->family);
   for (const auto& neighbour : neighbourhood.all()) {
     const Counter came = neighbour->renewed;
     if (neighbour->vehicle || !neighbour->confirmed || now - came > kSourceWindow) continue;
     const Claim& claim = neighbour->claim();
     if (const auto told = told_by(*neighbour); told && *told > mark.cone(came, ratings_).latest) {
-      add(told, came, {});
+      add(told, came, 0);
     } else if (const auto& truth = claim.truth) {
       const TrueTime as_it_left{truth->bounds.earliest + claim.ahead - drift(claim.ahead, kTimelinePpb)};
-      add(shown_by(as_it_left, came, held), came, feed_of(*neighbour));
+      add(shown_by(as_it_left, came, held), came, families.family(*neighbour));
     }
   }
-  const auto families = feed_families(words);
-  std::size_t count = 0;
-  for (std::size_t word = 0; word < words.size(); ++word) count += families[word] == word ? 1U : 0U;
-  return count > liars_ ? std::optional(least) : std::nullopt;
+  return words.size() > liars_ ? std::optional(least) : std::nullopt;
 }
 
 std::optional<MeshTime> PauseWatch::least(Counter now) const {

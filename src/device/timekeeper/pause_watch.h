@@ -5,6 +5,7 @@
 
 #include "device/groups/lease/tie.h"
 #include "device/links/neighbourhood.h"
+#include "device/timekeeper/feed_families.h"
 #include "device/wire/news.h"
 
 namespace meshtime {
@@ -24,7 +25,8 @@ class PauseWatch {
   [[nodiscard]] std::optional<MeshTime> shown_by(TrueTime passed, Counter at, const Held& held) const;
   /// The same for now, if more than the liars show it, among its own feed and its neighbours.
   [[nodiscard]] std::optional<MeshTime> review(const std::optional<Pulse>& pulse,
-                                               const Neighbourhood& neighbourhood, const Held& held,
+                                               const Neighbourhood& neighbourhood,
+                                               const FeedFamilies& families, const Held& held,
                                                Counter now) const;
   /// Until the news has spread, other devices go on with the time that stood still.
   void note(MeshTime least, Counter now) { least_ = {now, {least, least}}; }
@@ -42,8 +44,5 @@ class PauseWatch {
   EraTag era_;
   std::optional<Mark> least_;
 };
-
-/// Where that anchor says that its feed comes from.
-FeedSource feed_of(const Neighbour& neighbour);
 
 }  // namespace meshtime

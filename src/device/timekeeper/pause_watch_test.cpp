@@ -55,6 +55,38 @@ TEST(Pause, IsNotShownByOneFeedOrByAnyNumberWithOneServer) {
   }
 }
 
+void expect_no_true_time(TestRoom& room, int seconds) {
+  for (int second = 0; second < seconds; ++second, room.run(kSecond)) {
+    for (DeviceId device = 0; device < room.nodes.size(); ++device)
+      ASSERT_FALSE(room.answer(device).true_interval) << device << " at " << room.now / kSecond;
+  }
+}
+
+TEST(FeedFamilies, TheEndsOfAChainCountOnceWhileItsMiddleIsLateOrRestarts) {
+  TestRoom room(5, 3, 1);
+  for (DeviceId device = 0; device < 3; ++device) room.nodes[device].feed_source = {device + 1, device};
+  for (const int away_s : {6, 120}) {
+    room.nodes[1].cut_off = true;
+    expect_no_true_time(room, away_s);
+    room.nodes[1].cut_off = false;
+    room.start(1, 0);
+    expect_no_true_time(room, 30);
+  }
+}
+
+TEST(FeedFamilies, AServerUnderTwoAddressesCountsOnceThoughOneAnchorHearsOfEachUpdateFirst) {
+  TestRoom room(5, 2, 1);
+  for (DeviceId device = 0; device < 2; ++device) room.nodes[device].feed_source = {device + 1, 100};
+  for (std::uint32_t turn = 2; turn < 12; ++turn) {
+    expect_no_true_time(room, 5);
+    room.nodes[turn % 2].feed_source.upstream = 100 + turn / 2;
+  }
+  room.nodes[1].feed_source = {3, 4};
+  room.start(1, 0);
+  room.run(20 * kSecond);
+  EXPECT_TRUE(room.answer(4).true_interval) << "with a server of its own";
+}
+
 TEST(Pause, OfTwoAnchorsAloneTakesNoTimeFromTheOthers) {
   TestRoom room(12, 2, 1);
   room.run(100 * kSecond);

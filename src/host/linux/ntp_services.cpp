@@ -1,13 +1,16 @@
 #include "host/linux/ntp_services.h"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
 
+#include <bit>
 #include <filesystem>
 #include <fstream>
 
 #include "common/base/random.h"
 #include "common/utc/utc.h"
 #include "host/ntp/exchange.h"
+#include "host/ntp/lineage.h"
 #include "host/os/entropy.h"
 
 namespace meshtime {
@@ -30,12 +33,25 @@ std::uint32_t name_of(std::string text) {
   return static_cast<std::uint32_t>(name) | 1U;
 }
 
+std::uint32_t name_of(std::uint32_t id) {
+  return name_of(fmt::format("{}.{}.{}.{}:123", id >> 24U, id >> 16U & 255U, id >> 8U & 255U, id & 255U));
+}
+
+/// As the servers that follow it name it.
+std::uint32_t name_of(const Address& server) {
+  const std::string text = server.text();
+  if (server.storage.ss_family != AF_INET6 || text.starts_with("[::1]") || !text.ends_with(":123"))
+    return name_of(text);
+  const auto& address = reinterpret_cast<const sockaddr_in6*>(server.get())->sin6_addr;
+  return name_of(ntp::reference_id_of(std::bit_cast<std::array<std::uint8_t, 16>>(address)));
+}
+
 /// The server from which that one has its time, by its reference id (RFC 5905, 7.3). At stratum 1 that is
 /// only a kind of receiver, and ntpd gives its own receivers addresses that begin with 127.
 std::uint32_t upstream_of(const ntp::Packet& reply) {
   const std::uint32_t id = reply.reference_id;
-  if (reply.stratum < 2 || id == 0 || id >> 24U == 127) return 0;
-  return name_of(fmt::format("{}.{}.{}.{}:123", id >> 24U, id >> 16U & 255U, id >> 8U & 255U, id & 255U));
+  if (const auto mark = ntp::fingerprint(reply)) return static_cast<std::uint32_t>(mix(*mark)) | 1U;
+  return reply.stratum < 2 || id == 0 || id >> 24U == 127 ? 0 : name_of(id);
 }
 
 }  // namespace
@@ -45,7 +61,7 @@ NtpAnchor::NtpAnchor(const NtpAnchorConfig& config, Oscillator& oscillator, Fore
       oscillator_(oscillator),
       socket_(udp_socket(config.server), wall),
       gate_("the NTP server " + config.server.text()),
-      server_name_(name_of(config.server.text())) {}
+      server_name_(name_of(config.server)) {}
 
 void NtpAnchor::start(Port& port) {
   port_ = &port;

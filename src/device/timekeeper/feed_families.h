@@ -1,0 +1,48 @@
+// Feeds whose sources meet, directly or through those of others, are of one family, and count once.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "device/timekeeper/feed_source.h"
+#include "device/links/neighbour.h"
+
+namespace meshtime {
+
+/// Names are kept for a while, as the anchor that joins two others may restart, and a server's may change.
+class FeedFamilies {
+ public:
+  FeedFamilies(DeviceId self, Nanos meeting) : self_(self), meeting_(meeting) {}
+
+  void note(DeviceId anchor, FeedSource source, bool flagged, Counter now);
+  /// The server that stands for that anchor's family, which is this device's own if it can be. 0 for none.
+  [[nodiscard]] std::uint32_t family(DeviceId anchor) const;
+  /// The same, if the neighbour names a source now.
+  [[nodiscard]] std::uint32_t family(const Neighbour& neighbour) const;
+  /// Its server follows another, and an anchor that would show which may not have been heard yet.
+  [[nodiscard]] bool is_new(DeviceId anchor, Counter now) const;
+  [[nodiscard]] bool any_shared() const { return shared_; }
+
+ private:
+  struct Named {
+    DeviceId anchor = 0;
+    Counter since;
+    Counter heard;
+    Counter met;
+    std::array<FeedSource, 2> sources;  ///< Its latest, and the last that met another's.
+    std::uint32_t family = 0;
+    bool flagged = false;
+  };
+
+  void join();
+
+  DeviceId self_;
+  Nanos meeting_;
+  std::vector<Named> named_;
+  bool shared_ = false;
+};
+
+/// Where that anchor says that its feed comes from.
+FeedSource feed_of(const Neighbour& neighbour);
+
+}  // namespace meshtime
