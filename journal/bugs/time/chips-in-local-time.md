@@ -17,4 +17,4 @@ A chip is on its host's date if it is so in UTC, in the host's zone, or in the z
 
 No chip shows a pause that is within two seconds of an hour, or of the host's offset from UTC.
 
-The first fix allowed any zone, and so missed every pause near a multiple of 15 minutes, or one long pause in 300. The seeded test was made to skip those. It now draws them again, and has 300 more hosts in other zones.
+The first fix allowed any zone, and so missed every pause near a multiple of 15 minutes, or one long pause in 300. An independent tester of the core (a model) showed that with `pause_of_a_quarter_hour_is_not_seen.py`. The seeded test was made to skip those. It now draws them again, and has 300 more hosts in other zones.

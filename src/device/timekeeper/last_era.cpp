@@ -1,6 +1,6 @@
 #include "device/timekeeper/last_era.h"
 
-#include "device/timekeeper/durable_state.h"
+#include "device/timekeeper/time_cover.h"
 
 namespace meshtime {
 namespace {
@@ -28,16 +28,32 @@ bool neighbours_carry_on(const Situation& situation, Word word) {
                             situation.roster->entry(situation.self.device).value_or(RosterEntry{}).vehicle));
 }
 
+struct Warning {
+  std::optional<MeshTime> time;
+  std::uint8_t hops = 0;  ///< From the device that knows it.
+};
+
 // The furthest that an earlier era's time can have been at this device's start. One neighbour may be all
 // that is left of those who knew, and a false word costs only silence.
-std::optional<MeshTime> warned_of(const Situation& situation) {
-  std::optional<MeshTime> furthest;
+Warning warned_of(const Situation& situation, std::uint8_t within_hops = kMostCoverHops) {
+  Warning furthest;
+  const auto add = [&](Nanos time, std::uint8_t hops) {
+    if (hops <= within_hops &&
+        std::pair(std::optional(MeshTime{time}), furthest.hops) > std::pair(furthest.time, hops))
+      furthest = {MeshTime{time}, hops};
+  };
   for (const Peer& peer : situation.peers->all()) {
-    const auto& earlier = peer.position.earlier_era;
-    if (!earlier || peer.flagged) continue;
-    const Nanos since_start = std::max<Nanos>(situation.uptime - (situation.now - peer.heard), 0);
-    const Nanos run = earlier->runs_on ? since_start - drift(since_start, 1000 * kPpm) : 0;
-    furthest = std::max(furthest, std::optional(MeshTime{earlier->reached_s * kSecond - run + kMostAhead}));
+    if (peer.flagged) continue;
+    if (const auto& earlier = peer.position.earlier_era) {
+      const Nanos since_start = std::max<Nanos>(situation.uptime - (situation.now - peer.heard), 0);
+      const Nanos run = earlier->runs_on ? since_start - drift(since_start, 1000 * kPpm) : 0;
+      add(earlier->reached_s * kSecond - run + kMostAhead, 1);
+    }
+    const Neighbour* neighbour = situation.neighbourhood->find(peer.member.device);
+    Reader in(neighbour != nullptr ? neighbour->beacon.extra(BeaconExtra::earlier_era) : ByteView());
+    const std::uint8_t hops = in.byte();
+    if (const Nanos time = in.natural(kMaxSeconds) * kSecond; in.ok())
+      add(time, std::max<std::uint8_t>(hops, 1));
   }
   return furthest;
 }
@@ -89,6 +105,20 @@ std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Sav
   return later_of(fixed, running(situation.now));
 }
 
+std::optional<BeaconExtra> LastEra::passed_warning(const Situation& situation, const Saved& saved) const {
+  const auto [time, hops] = warned_of(situation, kMostCoverHops - 1);
+  const auto& view = situation.followed;
+  const bool has_time = view && (view->leased() || saved.recall);
+  if (!time || situation.roster->era().number == 0 || (has_time && !too_far_behind(view->time(), *time)))
+    return std::nullopt;
+  if (const auto own = warning(situation, saved); own && time->ns <= own->reached_s * kSecond + kMostAhead)
+    return std::nullopt;
+  Writer out;
+  out.byte(static_cast<std::uint8_t>(hops + 1));
+  out.natural(std::clamp<std::int64_t>(divide_up(time->ns, kSecond), 0, kMaxSeconds));
+  return BeaconExtra{BeaconExtra::earlier_era, out.take()};
+}
+
 std::optional<EarlierEra> LastEra::parting_warning(std::optional<MeshTime> time,
                                                    std::optional<MeshTime> on_disk, Counter now) const {
   return later_of(time ? std::nullopt : on_disk, std::max(time, running(now)));
@@ -108,7 +138,7 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
   // With only one earlier era, two that saw its time carry on outvote a warning.
   const bool refuted = era.number == 1 && neighbours_carry_on(situation, Word::of_this_group);
   return std::max({on_disk(situation, saved), std::optional(at_start + kFurthestBehind),
-                   refuted ? std::nullopt : warned_of(situation)});
+                   refuted ? std::nullopt : warned_of(situation).time});
 }
 
 }  // namespace meshtime

@@ -28,7 +28,10 @@ class LastEra {
   /// What to tell neighbours that may have lost their disks, unless it sees that this era's time is not far
   /// behind an earlier one's.
   [[nodiscard]] std::optional<EarlierEra> warning(const Situation& situation, const Saved& saved) const;
-  /// The same while it winds up, when they may be in the next era already. `time` is its clock's, and
+  /// Another's warning, if that says more. A device may have given times by a disk some hops away.
+  [[nodiscard]] std::optional<BeaconExtra> passed_warning(const Situation& situation,
+                                                          const Saved& saved) const;
+  /// Its own while it winds up, when they may be in the next era already. `time` is its clock's, and
   /// `on_disk` what its disk bounds.
   [[nodiscard]] std::optional<EarlierEra> parting_warning(std::optional<MeshTime> time,
                                                           std::optional<MeshTime> on_disk, Counter now) const;

@@ -1,16 +1,10 @@
 #include "device/timekeeper/time_cover.h"
 
 namespace meshtime {
-namespace {
-
-// Devices that go by each other's word count up to this, a hop a round, before the last ceiling has passed.
-constexpr std::uint8_t kMostHops = 4;
-
-}  // namespace
 
 void TimeCover::review(const DurableState& durable, const Neighbourhood& neighbourhood,
                        std::optional<MeshTime> time, Counter now) {
-  std::uint8_t nearest = kMostHops;
+  std::uint8_t nearest = kMostCoverHops;
   for (const auto& neighbour : neighbourhood.all()) {
     if (neighbourhood.live(*neighbour, now) && !neighbour->flag && neighbour->group() != 0)
       nearest = std::min(nearest, Reader(neighbour->beacon.extra(BeaconExtra::unsaved)).byte());
@@ -21,9 +15,9 @@ void TimeCover::review(const DurableState& durable, const Neighbourhood& neighbo
   hops_ = failing || (tried_ && time && !covered) ? static_cast<std::uint8_t>(nearest + 1) : 0;
   tried_ = time && (tried_ || failing || covered);
   // After a pause it has yet to hear anybody, and its own write is only now on its way.
-  by_others_ = tried_ && (nearest < kMostHops || (by_others_ && !failing && !covered));
+  by_others_ = tried_ && (nearest < kMostCoverHops || (by_others_ && !failing && !covered));
   if (!time) others_ceiling_.reset();
-  if (!time || !tried_ || nearest == kMostHops) return;
+  if (!time || !tried_ || nearest == kMostCoverHops) return;
   // That disk had no write overdue when its word set out, and all save at the same times.
   const Pace pace(rules_);
   const Nanos saved_by = time->ns - kLongestWrite / 3 - pace.silence - nearest * pace.period;

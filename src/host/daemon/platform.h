@@ -104,6 +104,8 @@ class Platform {
   virtual void pace(DeviceOutput& /*output*/, bool /*stopping*/) {}
   /// The device has restarted for a new era.
   virtual void on_restart(BootId /*boot*/) {}
+  /// It has been told to stop, and may be killed before it has.
+  virtual void on_stop_signal() {}
   /// A gateway's: see `DeviceOutput`.
   virtual void archive(ArchiveBatch&& /*batch*/) {}
   /// Where a gateway keeps its archive. Empty if that is not known.

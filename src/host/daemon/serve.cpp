@@ -148,6 +148,7 @@ class Daemon final : public Port {
 
   void on_signal() {
     if (std::exchange(signalled_, true)) stop();
+    platform_.on_stop_signal();
     device_.begin_stop(platform_.now());
     if (!stopping_ && !device_.may_stop(platform_.now()))
       spdlog::info("handing over its place in the datum before it stops; a second signal stops it at once");

@@ -136,10 +136,16 @@ Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscilla
       oscillator_(oscillator),
       chips_(chips) {}
 
+// It does not wait for the disk, as a shutdown syncs that.
+void Calendar::on_stop_signal() {
+  removes_stopped_ = false;
+  if (!chips().empty() && may_set_chips_at_shutdown()) std::ofstream(stopped_, std::ios::app).close();
+}
+
 void Calendar::tend(const MineRules& rules, RawTime now, const std::function<bool()>& has_time) {
   if (now - read_at() < kLookEvery) return;
   const bool timed = has_time && has_time();
-  if (std::error_code none; timed && !stopped_.empty()) fs::remove(std::exchange(stopped_, {}), none);
+  if (std::error_code none; timed && std::exchange(removes_stopped_, false)) fs::remove(stopped_, none);
   const std::string_view why = take(rules, read_host(chips_.read(), now), timed);
   if (!why.empty()) throw CounterBroken(std::string(why).c_str(), oscillator_.at(now));
 }

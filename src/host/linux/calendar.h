@@ -21,12 +21,15 @@ class Calendar final : public ChipCalendar {
 
   /// Call before `at`. It never waits for a chip. Throws CounterBroken if a new start would do better.
   void tend(const MineRules& rules, RawTime now, const std::function<bool()>& has_time = {});
+  /// A shutdown may kill the daemon while it hands over, and then set a chip.
+  void on_stop_signal();
 
  private:
   Calendar(const std::filesystem::path& folder, const MineRules& rules, const Oscillator& oscillator,
            CalendarChips& chips, std::uint64_t run);
 
   std::filesystem::path stopped_;
+  bool removes_stopped_ = true;
   const Oscillator& oscillator_;
   CalendarChips& chips_;
 };

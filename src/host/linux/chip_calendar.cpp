@@ -13,6 +13,7 @@ constexpr Nanos kTieRoom = 15 * kMillisecond;
 /// Those of 0.5 were saved again once they had moved by 100 ms.
 constexpr Nanos kEarlierTieRoom = 120 * kMillisecond;
 constexpr Nanos kLongestUnread = 600 * kSecond;
+constexpr std::string_view kPaused = "the calendar's chip shows that the host was paused";
 
 /// The tie that it has kept, unless that has ceased to hold or could be much narrower.
 Interval<Nanos> kept_or(const std::optional<Interval<Nanos>>& kept, Interval<Nanos> tie, Nanos room) {
@@ -56,14 +57,25 @@ Nanos ChipCalendar::lag(RawTime now) const {
 // A chip is set from the host's date, which some tools round down to the second. That stands still with the
 // counter, so a chip that leaps ahead of it has run on through a pause. A container may not be told the
 // host's zone, so the chip's own last one will do as well, in summer time or out of it.
-bool ChipCalendar::is_off_date(Nanos less_raw) const {
+bool ChipCalendar::is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const {
   constexpr Nanos kHour = 3'600 * kSecond;
-  const Nanos leap = zone_of(less_raw - set_by_ - less_raw_);
-  const std::array zones{Nanos{0}, host_.zone, zone_, zone_ + (std::abs(leap) == kHour ? leap : 0)};
+  const Nanos summer = std::abs(zone_of(leap)) == kHour ? zone_of(leap) : 0;
+  const std::array zones{Nanos{0}, host_.zone, zone_was, zone_was + summer};
   return std::ranges::all_of(zones, [&](Nanos zone) {
     const Nanos off = past_date(less_raw) - zone;
     return off <= -2 * kSecond || off >= kSecond;
   });
+}
+
+Nanos ChipCalendar::pause_by_any_chip(const HostReading& last) const {
+  for (const ChipReading& chip : host_.chips) {
+    const auto was = std::ranges::find(last.chips, chip.name, &ChipReading::name);
+    if (was == last.chips.end() || !fault_of(*was, last.now).empty() || !fault_of(chip, host_.now).empty())
+      continue;
+    const Nanos leap = chip.less_raw - was->less_raw;
+    if (leap > kSecond && is_off_date(chip.less_raw, leap, zone_of(past_date(was->less_raw)))) return leap;
+  }
+  return 0;
 }
 
 std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading, bool has_time) {
@@ -73,21 +85,24 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
            std::abs(chip.less_raw - last->less_raw) > std::max(chip.lag, last->lag) + kTieRoom;
   };
   lost_count_ = lost_count_ || (!awaited_.empty() && std::ranges::any_of(reading.chips, has_moved));
-  host_ = std::move(reading);
+  const HostReading last = std::exchange(host_, std::move(reading));
   const RawTime now = host_.now;
   const auto own = std::ranges::find(host_.chips, base_.name, &ChipReading::name);
   const bool own_is_sound = own != host_.chips.end() && fault_of(*own, now).empty();
   if (own_is_sound) {
     const Nanos leap = own->less_raw - set_by_ - less_raw_;
-    if (std::abs(leap) > kSecond && !is_off_date(own->less_raw)) {
+    if (std::abs(leap) > kSecond && !is_off_date(own->less_raw, leap, zone_)) {
       set_by_ += leap;
       zone_ = zone_of(past_date(own->less_raw));
     } else if (leap > kSecond && relies_on_chips(rules)) {
-      return "the calendar's chip shows that the host was paused";
+      return kPaused;
     }
     less_raw_ = own->less_raw - set_by_;
     lag_ = own->lag;
     ticked_ = own->ticked;
+  } else if (const Nanos pause = pause_by_any_chip(last); pause > 0) {
+    if (relies_on_chips(rules)) return kPaused;
+    less_raw_ += pause;
   }
   keep_ties();
   // What it saves from then on is tied to whatever chips there are, and a new start would break its

@@ -50,11 +50,13 @@ class ChipCalendar : public CalendarWitness {
   }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
-  [[nodiscard]] bool is_off_date() const override { return is_off_date(less_raw_ + set_by_); }
+  [[nodiscard]] bool is_off_date() const override { return is_off_date(less_raw_ + set_by_, 0, zone_); }
   CalendarVerdict judge(std::uint64_t name, ByteView note) override;
 
  private:
-  [[nodiscard]] bool is_off_date(Nanos less_raw) const;
+  [[nodiscard]] bool is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const;
+  /// Since that reading, or 0.
+  [[nodiscard]] Nanos pause_by_any_chip(const HostReading& last) const;
   [[nodiscard]] Nanos past_date(Nanos less_raw) const { return host_.now.ns + less_raw - host_.date; }
   /// Of the chips that are sound.
   [[nodiscard]] ChipTies ties() const;
