@@ -162,6 +162,12 @@ ChipNote ChipCalendar::note_of_earlier_release(std::uint64_t name) const {
 CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
   auto then = note.empty() ? note_of_earlier_release(name) : decode_chip_note(note);
   if (!then) return {};
+  if (const auto tie = then->ties.find(base_.name);
+      then->run == run_ && then->date && tie != then->ties.end()) {
+    const Nanos was = tie->second.middle() - then->date->middle();
+    if (is_off_date(less_raw_ + set_by_, past_date(less_raw_ + set_by_) - was, zone_of(was)))
+      zone_ = zone_of(was);
+  }
   if (!last_.may_have_set || then->run == run_) then->date.reset();
   const ChipNote now{run_, host_.now.ns + less_raw_, ties(), kept_date_};
   std::vector<std::uint64_t> failed;
