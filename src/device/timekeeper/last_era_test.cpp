@@ -16,7 +16,7 @@ class NewEra : public testing::Test, protected TestScene {
 
   Situation situation() {
     round();
-    return {.roster = &roster(), .peers = &peers, .now = now};
+    return {.roster = &roster(), .neighbourhood = &neighbourhood, .peers = &peers, .now = now};
   }
   void says_it_carries_on(DeviceId device, std::uint32_t era = 1) {
     speakers[device].position.carries_on = true;

@@ -59,6 +59,8 @@ Nanos ChipCalendar::lag(RawTime now) const {
 // host's zone, so the chip's own last one will do as well, in summer time or out of it.
 bool ChipCalendar::is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const {
   constexpr Nanos kHour = 3'600 * kSecond;
+  // All zones within two hours of UTC are whole hours from it.
+  if (std::abs(zone_was) < 2 * kHour && zone_was % kHour != 0) zone_was = 0;
   const Nanos summer = std::abs(zone_of(leap)) == kHour ? zone_of(leap) : 0;
   const std::array zones{Nanos{0}, host_.zone, zone_was, zone_was + summer};
   return std::ranges::all_of(zones, [&](Nanos zone) {
