@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "device/bounds/windows.h"
+
 namespace meshtime {
 namespace {
 
@@ -17,10 +19,10 @@ FeedSource feed_of(const Neighbour& neighbour) {
 
 void FeedFamilies::note(DeviceId anchor, FeedSource source, bool flagged, Counter now) {
   if (source.server == 0) return;
-  std::erase_if(named_, [&](const Named& each) { return std::abs(now - each.heard) > kKeptFor; });
   auto own = std::ranges::find(named_, anchor, &Named::anchor);
   if (own == named_.end()) {
-    own = named_.size() < kMostNamed ? named_.emplace(own) : std::ranges::min_element(named_, {}, &Named::heard);
+    own = named_.size() < kMostNamed ? named_.emplace(own)
+                                     : std::ranges::min_element(named_, {}, &Named::heard);
     *own = {anchor, now};
   }
   own->heard = now;
@@ -43,11 +45,15 @@ void FeedFamilies::join() {
   for (Named& each : named_) each.family = each.sources[0].server;
   for (const Named& one : named_) {
     for (const Named& other : named_) {
-      if (&one == &other || !(one.sources[0].meets(other.sources[0]) || one.sources[1].meets(other.sources[1]))) continue;
-      shared_ = true;
+      if (&one == &other ||
+          !(one.sources[0].meets(other.sources[0]) || one.sources[1].meets(other.sources[1])))
+        continue;
+      shared_ = shared_ || std::abs(one.heard - other.heard) < kOneFaultWindow;
       const std::uint32_t ended = other.family;
       if (ended == family(self_) || (one.flagged && !other.flagged)) continue;
-      for (Named& each : named_) { if (each.family == ended && (each.flagged || !other.flagged)) each.family = one.family; }
+      for (Named& each : named_) {
+        if (each.family == ended && (each.flagged || !other.flagged)) each.family = one.family;
+      }
     }
   }
 }

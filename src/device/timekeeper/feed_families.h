@@ -4,12 +4,12 @@
 #include <array>
 #include <vector>
 
-#include "device/timekeeper/feed_source.h"
 #include "device/links/neighbour.h"
+#include "device/timekeeper/feed_source.h"
 
 namespace meshtime {
 
-/// Names are kept for a while, as the anchor that joins two others may restart, and a server's may change.
+/// A silent anchor's names are kept, as it may be all that showed two others to be one.
 class FeedFamilies {
  public:
   FeedFamilies(DeviceId self, Nanos meeting) : self_(self), meeting_(meeting) {}

@@ -174,7 +174,8 @@ CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
   const ChipNote now{run_, host_.now.ns + less_raw_, ties(), kept_date_};
   std::vector<std::uint64_t> failed;
   for (const ChipReading& chip : host_.chips) {
-    if (chip.was_reset) failed.push_back(chip.name);
+    // Within one run it can only show a pause, which one that was reset and set again would not.
+    if (chip.was_reset && (then->run != run_ || !now.ties.contains(chip.name))) failed.push_back(chip.name);
   }
   CalendarVerdict verdict = judge_chips(*then, now, failed);
   for (const auto& [chip, tie] : then->ties) {

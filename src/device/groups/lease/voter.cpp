@@ -98,7 +98,10 @@ bool Voter::drop_overtaken(const Footing& group, Counter now) {
   const auto time = group.time(now);
   if (const auto margin = time ? group.lease(*time).margin : std::nullopt; time && margin) {
     const Interval<MeshTime> bounds = time->widened(*margin);
-    if (!last_leased_ || bounds.width() < last_leased_->cone(now, rules_.ratings).width())
+    // Wider bounds than that would vouch for nothing until later.
+    if (!last_leased_ ||
+        bounds.half_width() <
+            last_leased_->bounds.half_width() + drift(now - last_leased_->at, steering_limit(rules_.ratings)))
       last_leased_ = {now, bounds};
   }
   const auto dropped = std::erase_if(pledges_, [&](const Pledge& pledge) {
