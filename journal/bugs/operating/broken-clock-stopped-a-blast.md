@@ -18,7 +18,7 @@ Its word could still reach a gateway before theirs. It made its accusations afte
 
 ## Test
 
-`Timekeeper.AccusesNobodyWhileItsOwnClockIsOnProbation`, `MineViewTest.TheLoneWordOfADeviceThatTwoHaveFlaggedStopsNoBlast`, and `tests/bugs/suspects/broken_clock_stops_its_neighbours_blast.py`.
+`time/leaping_clock_accuses_nobody.py`, `MineViewTest.TheLoneWordOfADeviceThatTwoHaveFlaggedStopsNoBlast`, and `tests/bugs/suspects/broken_clock_stops_its_neighbours_blast.py`.
 
 ## Cost
 

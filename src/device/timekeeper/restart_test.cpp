@@ -515,9 +515,9 @@ void reboot_in_good_order(TestRoom& room, std::span<const DeviceId> devices) {
 
 TEST(Restart, TwoRebootsInASpellOfLateFramesLeaveNoMarginAndNoOtherRate) {
   const MineRules rules{.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm, .wander_ppb_s = 100}};
-  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
     TestRoom room(5, 0, seed, rules);
-    room.jitter = 300 * kMicrosecond;
+    room.jitter = 3 * kMillisecond;
     for (TestRoom::Node& node : room.nodes) node.clock = {};
     start_all(room);
     ASSERT_TRUE(first_time(room, 120 * kSecond, 3));

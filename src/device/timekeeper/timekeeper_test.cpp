@@ -112,19 +112,6 @@ TEST(Timekeeper, APastReadingKeepsItsAnswerFromAColdStartAndAfterAMinuteAlone) {
   EXPECT_EQ(room.answer(5).status, Status::unsynchronized);
 }
 
-TEST(Timekeeper, AccusesNobodyWhileItsOwnClockIsOnProbation) {
-  for (std::uint64_t seed = 0; seed < 12; ++seed) {
-    TestRoom room(7, 2, seed);
-    room.run(40 * kSecond);
-    for (const Exact leap : {86'400e9L, -86'400e9L}) {
-      room.nodes[6].clock.at_pivot += leap;
-      room.run(2 * kSecond);
-    }
-    room.run(20 * kSecond);
-    for (const Accusation& each : room.accusations) EXPECT_EQ(each.accused, 6U) << "seed " << seed;
-  }
-}
-
 TEST(Timekeeper, AMemberThatIsToldToStopHandsOverFirstAndAnyOtherStopsAtOnce) {
   TestRoom room(6, 0, 4);
   Asker asker(room);
