@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "device/bounds/windows.h"
+
 namespace meshtime {
 namespace {
 
@@ -17,7 +19,6 @@ FeedSource feed_of(const Neighbour& neighbour) {
 
 void FeedFamilies::note(DeviceId anchor, FeedSource source, bool flagged, Counter now) {
   if (source.server == 0) return;
-  std::erase_if(named_, [&](const Named& each) { return std::abs(now - each.heard) > kKeptFor; });
   auto own = std::ranges::find(named_, anchor, &Named::anchor);
   if (own == named_.end()) {
     own = named_.size() < kMostNamed ? named_.emplace(own)
@@ -47,7 +48,7 @@ void FeedFamilies::join() {
       if (&one == &other ||
           !(one.sources[0].meets(other.sources[0]) || one.sources[1].meets(other.sources[1])))
         continue;
-      shared_ = true;
+      shared_ = shared_ || std::abs(one.heard - other.heard) < kOneFaultWindow;
       const std::uint32_t ended = other.family;
       if (ended == family(self_) || (one.flagged && !other.flagged)) continue;
       for (Named& each : named_) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <ctime>
 #include <fstream>
 #include <thread>
 
@@ -79,9 +80,18 @@ bool may_have_set_a_chip(const fs::path& folder) {
   return true;
 }
 
+Nanos local_zone() {
+  tzset();
+  const std::time_t now = read_clock(CLOCK_REALTIME) / kSecond;
+  std::tm local{};
+  return localtime_r(&now, &local) != nullptr ? local.tm_gmtoff * kSecond : 0;
+}
+
 HostReading read_host(std::vector<ChipReading> chips, std::optional<RawTime> as_of = std::nullopt) {
+  const Nanos zone = local_zone();
   const RawTime now = raw_now();
-  return {as_of.value_or(now), read_clock(CLOCK_REALTIME) + (as_of.value_or(now) - now), std::move(chips)};
+  return {as_of.value_or(now), read_clock(CLOCK_REALTIME) + (as_of.value_or(now) - now), std::move(chips),
+          zone};
 }
 
 }  // namespace
@@ -126,10 +136,16 @@ Calendar::Calendar(const fs::path& folder, const MineRules& rules, const Oscilla
       oscillator_(oscillator),
       chips_(chips) {}
 
+// It does not wait for the disk, as a shutdown syncs that.
+void Calendar::on_stop_signal() {
+  removes_stopped_ = false;
+  if (!chips().empty() && may_set_chips_at_shutdown()) std::ofstream(stopped_, std::ios::app).close();
+}
+
 void Calendar::tend(const MineRules& rules, RawTime now, const std::function<bool()>& has_time) {
   if (now - read_at() < kLookEvery) return;
   const bool timed = has_time && has_time();
-  if (std::error_code none; timed && !stopped_.empty()) fs::remove(std::exchange(stopped_, {}), none);
+  if (std::error_code none; timed && std::exchange(removes_stopped_, false)) fs::remove(stopped_, none);
   const std::string_view why = take(rules, read_host(chips_.read(), now), timed);
   if (!why.empty()) throw CounterBroken(std::string(why).c_str(), oscillator_.at(now));
 }

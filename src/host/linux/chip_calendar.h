@@ -13,6 +13,7 @@ struct HostReading {
   RawTime now;
   Nanos date = 0;  ///< CLOCK_REALTIME.
   std::vector<ChipReading> chips;
+  Nanos zone = 0;  ///< Its local time less UTC, as far as this process is told.
 };
 
 /// What the device's folder shows of the start before this one.
@@ -49,11 +50,14 @@ class ChipCalendar : public CalendarWitness {
   }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
-  [[nodiscard]] bool is_off_date() const override { return is_off_date(less_raw_ + set_by_); }
+  [[nodiscard]] bool is_off_date() const override { return is_off_date(less_raw_ + set_by_, 0, zone_); }
   CalendarVerdict judge(std::uint64_t name, ByteView note) override;
 
  private:
-  [[nodiscard]] bool is_off_date(Nanos less_raw) const;
+  [[nodiscard]] bool is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const;
+  /// Since that reading, or 0.
+  [[nodiscard]] Nanos pause_by_any_chip(const HostReading& last) const;
+  [[nodiscard]] Nanos past_date(Nanos less_raw) const { return host_.now.ns + less_raw - host_.date; }
   /// Of the chips that are sound.
   [[nodiscard]] ChipTies ties() const;
   void keep_ties();
@@ -73,6 +77,7 @@ class ChipCalendar : public CalendarWitness {
   Nanos first_less_raw_ = 0;
   Nanos set_by_ = 0;  ///< How far that chip has been set in this start. The calendar does not follow that.
   Nanos lag_ = kSecond;
+  Nanos zone_ = 0;  ///< In which that chip was first seen, or last set.
   CalendarBase base_;
 };
 
