@@ -6,6 +6,7 @@ import functools
 import itertools
 import json
 import os
+import re
 import resource
 import shutil
 import signal
@@ -23,6 +24,9 @@ BUILD = Path(os.environ.get("MESHTIME_BUILD", SOURCE / "build"))
 PATIENCE_S = int(os.environ.get("MESHTIME_PATIENCE_S", 240))
 # Wide enough for loopback on a machine that is busy with other tests.
 LOOSE_US = 20_000
+# What a command prints every 10 s, and so only on a slow host.
+PROGRESS = re.compile(r"^(\d+ records verified|\d+ devices, \d+ notes|\d+ of \d+ sources, \d+ new records"
+                      r"|cataloguing what is new)\n", re.MULTILINE)
 # The programs give no UTC once their list of leap seconds has run out.
 os.environ["MESHTIME_LEAP_LIST"] = str(Path(__file__).with_name("leap-seconds.list"))
 
@@ -40,10 +44,10 @@ def must(*words: object) -> str:
 
 
 def text(*words: object, code: int = 0, stdin: str = "") -> str:
-    """Runs `meshtime`, checks its exit code, and gives all that it printed."""
+    """Runs `meshtime`, checks its exit code, and gives all that it printed but its progress."""
     done = run(BUILD / "bin/meshtime", *words, stdin=stdin)
     assert done.returncode == code, f"{words} gave {done.returncode}, not {code}: {done.stdout}{done.stderr}"
-    return done.stdout + done.stderr
+    return done.stdout + PROGRESS.sub("", done.stderr)
 
 
 def ask(*words: object, code: int = 0, stdin: str = "") -> Any:
