@@ -43,7 +43,10 @@ class Platter {
       const Bytes now = bytes_in("/proc/self/fd/" + std::to_string(file.held.get()));
       Bytes left = file.synced;
       const auto unsynced = std::max<std::int64_t>(std::ssize(now) - std::ssize(left), 0);
-      const auto kept = std::array{std::int64_t{0}, unsynced, random.below(unsynced + 1) / 512 * 512};
+      std::int64_t part = random.below(unsynced + 1) / 512 * 512;
+      // A file ends a few bytes into a page only where some write has ended, and open files rely on that.
+      if (part > 0 && part % std::int64_t{kPageBytes} == 0) part -= std::ssize(left) % 512;
+      const auto kept = std::array{std::int64_t{0}, unsynced, part};
       left.resize(left.size() + static_cast<std::size_t>(kept.at(static_cast<std::size_t>(random.below(3)))));
       const bool keeps_all = random.below(2) == 0;
       for (std::size_t at = 0; at < std::min(left.size(), now.size()); at += kPageBytes) {
