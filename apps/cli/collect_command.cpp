@@ -110,17 +110,15 @@ std::vector<fs::path> in_order(const std::set<fs::path>& sources) {
 /// Whether `other` was filled from where `ours` is, or `ours` has read no disk, device or archive but through
 /// `other`. A mirror may have begun to fill it again.
 bool is_backup_or_restored(const Archive& ours, const Archive& other) try {
-  const auto names = [](const Provenance& line, const Archive& archive) {
-    return line.kind == "archive" && line.name == fs::canonical(archive.path());
-  };
   const std::vector<Provenance> lines = other.sources();
   const std::set<Provenance> theirs(lines.begin(), lines.end());
   const auto is_through_other = [&](const Provenance& line) {
     const std::string kind = line.kind.substr(0, line.kind.find(' '));
     return (kind != "archive" && kind != "disk" && kind != "device") || theirs.contains(line) ||
-           names(line, other) || (line.name.starts_with(mirror::kGatewaySource) && !other.is_a_gateways());
+           (kind == "archive" && line.name == fs::canonical(other.path())) ||
+           (line.name.starts_with(mirror::kGatewaySource) && !other.is_a_gateways());
   };
-  return std::ranges::any_of(lines, [&](const Provenance& line) { return names(line, ours); }) ||
+  return was_filled_from(other, ours) ||
          (!ours.is_a_gateways() && std::ranges::all_of(ours.sources(), is_through_other));
 } catch (const BadInput&) {
   return false;

@@ -144,11 +144,22 @@ std::string hold_against_seals(const Archive& other, std::size_t threads, std::o
 
 }  // namespace
 
+bool was_filled_from(const Archive& backup, const Archive& source) try {
+  return std::ranges::any_of(backup.sources(), [path = fs::canonical(source.path())](const Provenance& line) {
+    return line.kind == "archive" && line.name == path;
+  });
+} catch (const BadInput&) {
+  return false;
+}
+
 std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::size_t threads) {
   std::vector<Provenance> lines;
   Provenance itself = taken_now("archive", other.path());
   const Progress progress(intake.archive(), other);
-  const std::optional<archive::Places> news = other.is_large() ? progress.news() : std::nullopt;
+  // A restore must also bring back what was retired since the last, as the shelf may be lost.
+  const bool restores =
+      !intake.archive().snapshot()->retired().empty() && was_filled_from(other, intake.archive());
+  const std::optional<archive::Places> news = other.is_large() && !restores ? progress.news() : std::nullopt;
   if (!news) other.check_files(threads);
   std::vector<DeviceId> devices = other.devices();
   std::erase_if(devices, [&](DeviceId each) {
