@@ -34,6 +34,7 @@
 #include "host/ntp/exchange.h"
 #include "host/provision/list_changes.h"
 #include "inquiry/custody/manifest.h"
+#include "inquiry/intake/absent.h"
 #include "inquiry/notes/note.h"
 #include "mirror/messages.h"
 #include "stream/position.h"
@@ -255,6 +256,7 @@ void local(ByteView input) {
   read_directory(input);
   allowing_refusal([&] { (void)mirror::decode_ask(encode(mirror::decode_ask(input))); });
   allowing_refusal([&] { (void)mirror::decode_haul(encode(mirror::decode_haul(input))); });
+  inquiry::read_tries(input, [](DeviceId, const KeyedStamp&) {});
   (void)stream::parse_position(as_text(input));
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {

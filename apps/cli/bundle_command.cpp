@@ -67,7 +67,9 @@ int run_bundle(const Arguments& arguments) {
   publish(draft.path(), out);
   // What is wrong with the archive's seals does not show in the excerpt.
   for (const Finding& finding : excerpt.missing) {
-    if (finding.log != kWholeArchive || finding.kind != FindingKind::left_out) continue;
+    if (finding.log != kWholeArchive ||
+        (finding.kind != FindingKind::left_out && finding.detail != kNeedsRetired))
+      continue;
     made.missing.push_back(finding);
     made.verdict.count(finding);
   }

@@ -53,7 +53,7 @@ class Follower {
 
   /// False at the end.
   bool tell_next() {
-    const Batch batch = read_batch(archive_, position_.after, threads_, *covers_);
+    Batch batch = read_batch(archive_, position_.after, threads_, *covers_);
     tell_of_damage();
     // The next commit may be whole, and yet wait for a writer to take it up.
     if (batch.end == position_.after && position_.within.count > 0 &&
@@ -66,12 +66,14 @@ class Follower {
                        batch.skipped, to_string(position_)));
       is_whole_ = false;
     }
-    const std::map<StampId, StampId> firsts = tries_.take(batch);
-    for (const Arrived& each : std::span(batch.stamps).subspan(position_.within.count)) {
+    const auto [firsts, rivals] = tries_.take(batch);
+    for (Arrived& each : std::span(batch.stamps).subspan(position_.within.count)) {
       position_ = each.position;
       if (const auto first = firsts.find(each.id); first != firsts.end()) {
         tell_news(line_of("try", each).set("event", to_string(first->second)));
       } else {
+        for (auto [rival, end] = rivals.equal_range(each.id); rival != end; ++rival)
+          heed_rival(archive_, *covers_, rival->second, each);
         each.is_fork ? tell_news(line_of("fork", each)) : print(line_of("event", each));
       }
     }

@@ -7,8 +7,8 @@
 namespace meshtime::archive {
 namespace {
 
-/// Checkpoints and notes of damage go on with a place.
-bool is_numbered(ByteView key) { return key[0] == 'C' || key[0] == 'D'; }
+/// Checkpoints, notes of damage and absent tries go on with a place.
+bool is_numbered(ByteView key) { return key[0] == 'C' || key[0] == 'D' || key[0] == 'Y'; }
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 #include "common/base/text.h"
 #include "inquiry/intake/intake.h"
+#include "inquiry/intake/remains.h"
 
 namespace meshtime::mirror {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr std::size_t kMostArrivals = 1024;
 /// An arrival names all the receipts of a place. This many of each are always sent.
 constexpr std::size_t kUsual = 32;
+/// Once a haul has this many, the tries of further segments wait for the next.
+constexpr std::size_t kEnoughTryBytes = 1 << 20;
 
 void add_packs(archive::Items items, Haul& haul) {
   archive::settle(items);
@@ -35,21 +38,38 @@ std::string flaw_in(const inquiry::Archive& archive, RangeSet::Range counts, boo
   return now->is_mixed() ? "it has the files of two archives" : "";
 }
 
+/// Adds those of the retired segments between its cursor and `end`. If that fills the haul, it ends there.
+bool fill_with_tries(const archive::Snapshot& files, std::uint64_t end, Haul& haul) {
+  for (const auto& segment : files.segments) {
+    const archive::SegmentName& name = segment->name();
+    if (!segment->is_retired() || name.end <= haul.cursor.count || name.end > end) continue;
+    std::ranges::copy(inquiry::retired_tries(*segment), std::back_inserter(haul.tries));
+    if (haul.tries.size() < kEnoughTryBytes) continue;
+    haul.cursor = {name.end, segment->salt_at(name.end).value_or(0)};
+    return haul.skips = true;
+  }
+  return false;
+}
+
 }  // namespace
 
-Haul load(const inquiry::Archive& archive, archive::Cursor after) {
+Haul load(const inquiry::Archive& archive, archive::Cursor after, bool with_tries) {
   const archive::SnapshotPtr now = archive.snapshot();
   Haul haul{.cursor = now->knows(after) ? after : archive::Cursor{}};
   const std::uint64_t first = haul.cursor.count;
   std::vector<archive::Arrival> arrivals = now->arrivals_after(haul.cursor);
-  arrivals.resize(std::min(arrivals.size(), kMostArrivals));
+  const bool is_full =
+      with_tries &&
+      fill_with_tries(*now, arrivals.empty() ? now->cursor().count : arrivals[0].cursor.count - 1, haul);
+  arrivals.resize(is_full ? 0 : std::min(arrivals.size(), kMostArrivals));
   std::map<DeviceId, std::set<std::string>> keys;
   for (const archive::Arrival& arrival : arrivals) {
     haul.skips = std::exchange(haul.cursor, arrival.cursor).count + 1 != arrival.cursor.count || haul.skips;
     std::set<std::string>& own = keys[arrival.log().device];
     if (arrival.place()) own.emplace(as_text(arrival.key));
   }
-  if (const archive::Cursor end = now->cursor(); arrivals.empty() && haul.cursor.count < end.count) {
+  if (const archive::Cursor end = now->cursor();
+      !is_full && arrivals.empty() && haul.cursor.count < end.count) {
     haul.skips = true;
     haul.cursor = end;
   }

@@ -8,6 +8,7 @@
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/roster/signed_roster.h"
+#include "inquiry/intake/absent.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"
 
@@ -214,8 +215,10 @@ void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_
   require_same(*archive_.snapshot());
   keep_roster(std::move(haul.roster), reading.gateway);
   if (!is_live(*roster(), reading.gateway, sender)) throw std::runtime_error("its key has ended");
-  if (!haul.packs.empty()) {
+  if (!haul.packs.empty() || !haul.tries.empty()) {
     const Turns one(turns_, queue_, 1);
+    // First, so that no consumer gets a retry without them.
+    if (!haul.tries.empty()) archive_.add(inquiry::absent_try_items(archive_, haul.tries));
     std::string refusal = intake_.take_packs(std::move(haul.packs), source_name(reading.gateway));
     if (haul.problem.empty()) haul.problem = std::move(refusal);
   }
@@ -225,6 +228,10 @@ void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_
     if (!haul.retired.empty()) reading.retired_until = haul.retired_until;
     reading.lacked = inquiry::lacking(archive_, std::move(reading.lacked));
     if (reading.lacked.empty()) reading.again_at = {};
+    if (!reading.lacked.empty() && haul.retired_until) {
+      const Turns one(turns_, queue_, 1);
+      archive_.add(inquiry::absent_items(archive_, reading.lacked, *haul.retired_until));
+    }
     reading.look_at = host_now() + kSaveEvery;
   }
   require_same(*archive_.snapshot());

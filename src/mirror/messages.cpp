@@ -11,10 +11,12 @@ constexpr std::uint8_t kVersion = 1;
 constexpr unsigned kAtEnd = 1;
 constexpr unsigned kSkips = 2;
 constexpr unsigned kDatesRetired = 4;
+constexpr unsigned kHasTries = 8;
 constexpr unsigned kWaits = 1;
 constexpr unsigned kRelieves = 2;
 constexpr unsigned kHoldsRetired = 4;
 constexpr unsigned kProves = 8;
+constexpr unsigned kWantsTries = 16;
 constexpr std::size_t kMostWordsBytes = 500;
 
 Writer start(const archive::Cursor& cursor, unsigned flags) {
@@ -43,7 +45,8 @@ void require_sound(const Reader& in) {
 
 Bytes encode(const Ask& ask) {
   Writer out = start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
-                                    (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0));
+                                    (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0) |
+                                    (ask.wants_tries ? kWantsTries : 0));
   out.varint(ask.roster_version);
   out.raw(ask.roster_head);
   if (ask.proves) {
@@ -60,6 +63,7 @@ Ask decode_ask(ByteView bytes) {
   ask.waits = (flags & kWaits) != 0;
   ask.relieves = (flags & kRelieves) != 0;
   ask.holds_retired = (flags & kHoldsRetired) != 0;
+  ask.wants_tries = (flags & kWantsTries) != 0;
   ask.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   ask.roster_head = in.array<sizeof(Digest)>();
   ask.proves = (flags & kProves) != 0;
@@ -72,8 +76,9 @@ Ask decode_ask(ByteView bytes) {
 }
 
 Bytes encode(const Haul& haul) {
-  Writer out = start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) |
-                                      (haul.retired_until ? kDatesRetired : 0));
+  Writer out =
+      start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) |
+                             (haul.retired_until ? kDatesRetired : 0) | (haul.tries.empty() ? 0 : kHasTries));
   out.natural(haul.reached.ns);
   for (const ByteView field :
        {bytes_of(haul.refusal), bytes_of(haul.problem), bytes_of(haul.addresses), ByteView(haul.roster)})
@@ -86,6 +91,7 @@ Bytes encode(const Haul& haul) {
     archive::write_ranges(out, places);
   }
   if (haul.retired_until) out.natural(haul.retired_until->ns);
+  if (!haul.tries.empty()) out.sized(haul.tries);
   return out.take();
 }
 
@@ -111,6 +117,7 @@ Haul decode_haul(ByteView bytes) {
     haul.retired[log] = archive::read_ranges(in);
   }
   if ((flags & kDatesRetired) != 0) haul.retired_until = {in.natural(INT64_MAX)};
+  if ((flags & kHasTries) != 0) std::ranges::copy(in.sized(), std::back_inserter(haul.tries));
   require_sound(in);
   return haul;
 }

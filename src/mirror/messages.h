@@ -24,6 +24,7 @@ struct Ask {
   std::int64_t date_s = 0;     ///< Its host's, if it proves.
   /// The same, which of its key's archives it fills. That stands for a host and a path.
   std::uint64_t place = 0;
+  bool wants_tries = false;  ///< Of the retired segments that the news passes over.
 };
 
 struct Haul {
@@ -39,6 +40,7 @@ struct Haul {
   archive::Places retired;  ///< All, if that is new and it skips or ends. In a relief, those of one segment.
   /// With all of those: none of their stamps is later. Version 0.5 did not say.
   std::optional<MeshTime> retired_until;
+  Bytes tries;  ///< For `inquiry::read_tries`, if they were wanted.
 };
 
 Bytes encode(const Ask& ask);

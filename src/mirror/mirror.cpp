@@ -181,7 +181,8 @@ class Line {
                                      .roster_version = roster->version(),
                                      .roster_head = roster->head(),
                                      .waits = waits,
-                                     .place = depot_.place()});
+                                     .place = depot_.place(),
+                                     .wants_tries = !is_for_a_gap});
       depot_.take(haul, channel.peer(), reading, is_for_a_gap);
       if (!haul.addresses.empty()) addresses = std::move(haul.addresses);
     };

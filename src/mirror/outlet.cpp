@@ -86,7 +86,7 @@ class Session {
          ask.waits && archive_->snapshot()->cursor() == ask.after && host_now() < until; archive_->refresh())
       std::this_thread::sleep_for(kLookEvery);
     require_collector();
-    Haul haul = ask.relieves ? relieve(ask) : load(*archive_, ask.after);
+    Haul haul = ask.relieves ? relieve(ask) : load(*archive_, ask.after, ask.wants_tries);
     // A question with no roster is only for that.
     if (const archive::SnapshotPtr now = archive_->snapshot();
         ask.roster_version > 0 && !ask.relieves && (haul.at_end || haul.skips) &&

@@ -3,7 +3,9 @@
 #include <atomic>
 
 #include "host/os/workers.h"
+#include "inquiry/intake/absent.h"
 #include "inquiry/names.h"
+#include "inquiry/order.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::stream {
@@ -17,6 +19,7 @@ std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Ros
     Arrived& each = stamps.emplace_back(Arrived{.id = {entry.log, entry.seq, stamps.size()},
                                                 .issuer = inquiry::issuer_now(entry, roster),
                                                 .stamp = stamp});
+    each.has_capture = capture_of(entry, each.id.index).has_value();
     try {
       if (!signature) signature = covers.check_entry(verifier, entry);
       verifier.check_stamp(entry, each.id.index);
@@ -107,6 +110,12 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
       stamp.is_fork = key != entry_key(stamp.id.log, stamp.id.seq);
       batch.stamps.push_back(std::move(stamp));
     }
+    if (Table{key[0]} == inquiry::kAbsentTriesTable) {
+      archive::Volume volume = archive.volume(arrivals[each].log().device);
+      inquiry::each_absent_try(volume, keys_under(key, 1), [&](DeviceId issuer, const KeyedStamp& stamp) {
+        batch.absent.emplace_back(issuer, stamp);
+      });
+    }
     passed.add({std::exchange(batch.end, cursor).count, cursor.count - 1});
   }
   if (const archive::Cursor end = arrivals.empty() ? archive.snapshot()->cursor() : after;
@@ -114,6 +123,26 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
     passed.add({after.count, (batch.end = end).count});
   batch.skipped += left_out(*archive.snapshot(), std::move(passed));
   return batch;
+}
+
+void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& rival,
+                Arrived& event) {
+  if (rival.log == event.id.log && rival >= event.id) return;
+  const auto entry = archive.volume(rival.log.device).entry(rival.log, rival.seq);
+  if (entry) {
+    Verifier verifier(archive.roster());
+    const auto is_earlier_try = [&](const Arrived& each) {
+      return each.id == rival && !each.in_doubt && each.issuer == event.issuer &&
+             std::ranges::find_first_of(each.names, event.names) != each.names.end() &&
+             inquiry::compare({.device = 0, .answer = each.stamp.answer},
+                              {.device = 1, .answer = event.stamp.answer})
+                     .order == inquiry::Order::before;
+    };
+    if (std::ranges::none_of(stamps_of(*entry, verifier, *archive.roster(), covers), is_earlier_try)) return;
+  }
+  event.in_doubt = event.in_doubt || !event.has_capture;
+  event.caution += (event.caution.empty() ? "its try " : "; its try ") + to_string(rival) +
+                   (entry ? " came first" : " is not in this archive, and may have come first");
 }
 
 }  // namespace meshtime::stream

@@ -14,12 +14,15 @@ struct Arrived {
   Stamp stamp;          ///< Its answer is empty if its evidence does not bear that out.
   std::string caution;
   bool in_doubt = false;
+  bool has_capture = false;      ///< Of an earlier start, so its time is the event's, or it has none.
   bool is_fork = false;          ///< Another entry came first under the same id.
   std::vector<EventName> names;  ///< By its retry keys, if it is soundly signed.
 };
 
 struct Batch {
   std::vector<Arrived> stamps;
+  /// With their issuers, the tries that the archive was told of and lacked.
+  std::vector<std::pair<DeviceId, KeyedStamp>> absent;
   archive::Cursor start;
   archive::Cursor end;        ///< The same as its start only at the archive's end.
   std::uint64_t skipped = 0;  ///< Items that are retired, lost or unreadable.
@@ -30,5 +33,9 @@ enum class Entries : std::uint8_t { all, with_keys };
 /// Some thousands at most. Throws archive::UnknownCursor.
 Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads,
                  const inquiry::CoverBook& covers, Entries wanted = Entries::all);
+
+/// Cautions an event if `rival`, another try of it, is proven earlier or is not in the archive.
+void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& rival,
+                Arrived& event);
 
 }  // namespace meshtime::stream

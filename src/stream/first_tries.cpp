@@ -18,6 +18,9 @@ constexpr std::chrono::seconds kPatience(1);
 /// Whichever consumer passes a multiple of this count moves the index on, so that a keyed alarm waits for few
 /// items to be read again.
 constexpr std::uint64_t kNoteEvery = 1024;
+/// A consumer that is behind takes the index this many items past an event, in which its other tries may be.
+constexpr std::uint64_t kLookAhead = 64 * kNoteEvery;
+constexpr std::size_t kMostRivals = 16;
 
 std::string text_at(Database& index, const Bytes& key) {
   std::vector<Bytes> damaged;
@@ -41,6 +44,25 @@ Bytes key_of(DeviceId issuer, const EventName& name) {
   return key.take();
 }
 
+/// Each has a row of its own under its event's key.
+void enter_rival(Bytes key, const StampId& rival, Database& index) {
+  std::ranges::copy(to_string(rival), std::back_inserter(key));
+  if (text_at(index, key).empty()) put_text(index, std::move(key), to_string(rival));
+}
+
+std::set<StampId> rivals_of(const Arrived& event, Database& index) {
+  std::set<StampId> rivals;
+  std::vector<Bytes> damaged;
+  for (const EventName& name : event.names) {
+    KeyRange keys = keys_under(key_of(event.issuer, name), kMostRivals);
+    keys.from = key_after(keys.from);
+    for (const Row& row : index.read(keys, damaged))
+      rivals.insert(parse_stamp_id(as_text(row.value)).value_or(event.id));
+  }
+  if (!damaged.empty()) throw DatabaseError("a row is damaged", true);
+  return rivals;
+}
+
 /// Those of the retired segments that have any of these counts.
 void enter_retired(const archive::Snapshot& files, RangeSet::Range counts, Database& index) {
   for (const auto& segment : files.segments) {
@@ -56,12 +78,14 @@ void enter_retired(const archive::Snapshot& files, RangeSet::Range counts, Datab
 /// A stamp with two keys joins the tries of both.
 std::map<StampId, StampId> enter(const Batch& batch, Database& index) {
   std::map<StampId, StampId> firsts;
+  for (const auto& [issuer, stamp] : batch.absent) enter_rival(key_of(issuer, stamp.event), stamp.id, index);
   for (const Arrived& stamp : batch.stamps) {
     std::optional<StampId> first;
     std::vector<Bytes> new_keys;
     for (const EventName& name : stamp.is_fork ? std::vector<EventName>() : stamp.names) {
       const Bytes& asked = new_keys.emplace_back(key_of(stamp.issuer, name));
       const auto known = parse_stamp_id(text_at(index, asked));
+      if (known && known != stamp.id) enter_rival(asked, stamp.id, index);
       if (known) new_keys.pop_back();
       if (!first) first = known;
     }
@@ -94,7 +118,7 @@ FirstTries::~FirstTries() {
   if (!own_folder_.empty()) fs::remove_all(own_folder_, ignored);
 }
 
-std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index) {
+OtherTries FirstTries::take(const Batch& batch, Database&& index) {
   const Bytes cursor_key{'C'};
   archive::Cursor done = archive::parse_cursor(text_at(index, cursor_key)).value_or(archive::Cursor{});
   // Another consumer may have seen more of the archive than this one has yet.
@@ -115,10 +139,19 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, Database&& index
     if (missed.end == done) break;
     advance(missed);
   }
-  return advance(batch);
+  OtherTries others{advance(batch)};
+  while (has_keys(batch) &&
+         done.count < std::min(batch.end.count + kLookAhead, archive_.snapshot()->cursor().count))
+    advance(read_batch(archive_, done, threads_, covers, Entries::with_keys));
+  for (const Arrived& each : batch.stamps) {
+    for (const StampId& rival :
+         others.firsts.contains(each.id) ? std::set<StampId>() : rivals_of(each, index))
+      others.rivals.emplace(each.id, rival);
+  }
+  return others;
 }
 
-std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& folder) {
+OtherTries FirstTries::take(const Batch& batch, const fs::path& folder) {
   const fs::path file = folder / kTriesFile;
   const Descriptor alone =
       archive::lock_within(folder / kLockFile, has_keys(batch) ? kPatience : std::chrono::seconds());
@@ -132,11 +165,11 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch, const fs::path& 
   return take(batch, Database(file, Database::Access::device));
 }
 
-std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
+OtherTries FirstTries::take(const Batch& batch) {
   if (!has_keys(batch) && batch.start.count / kNoteEvery == batch.end.count / kNoteEvery) return {};
-  std::map<StampId, StampId> firsts;
+  OtherTries others;
   try {
-    firsts = take(batch, own_folder_.empty() ? archive_.path() : own_folder_);
+    others = take(batch, own_folder_.empty() ? archive_.path() : own_folder_);
   } catch (const std::runtime_error&) {
     if (!has_keys(batch)) return {};
     // A cleaner may have removed the last.
@@ -144,10 +177,10 @@ std::map<StampId, StampId> FirstTries::take(const Batch& batch) {
     if (fs::exists(own_folder_) || mkdtemp(name.data()) == nullptr) throw;
     own_folder_ = name;
     copy_index(archive_.path() / kTriesFile, own_folder_ / kTriesFile);
-    firsts = take(batch, own_folder_);
+    others = take(batch, own_folder_);
   }
   unkeyed_from_ = batch.end;
-  return firsts;
+  return others;
 }
 
 }  // namespace meshtime::stream

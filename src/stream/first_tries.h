@@ -9,6 +9,12 @@ namespace meshtime::stream {
 /// In the archive's folder.
 inline constexpr const char* kTriesFile = "tries.db";
 
+/// What the index knows of a batch's stamps.
+struct OtherTries {
+  std::map<StampId, StampId> firsts;       ///< For each that is a later try.
+  std::multimap<StampId, StampId> rivals;  ///< For each event, those that came later or never came.
+};
+
 /// Its file is only an index, which all consumers share and any can make again. One that cannot write to the
 /// archive, or finds the index locked for long, makes its own.
 class FirstTries {
@@ -20,12 +26,12 @@ class FirstTries {
   FirstTries(const FirstTries&) = delete;
   FirstTries& operator=(const FirstTries&) = delete;
 
-  /// Takes each batch from `start` on. Gives the first try for each of its stamps that is a later one.
-  std::map<StampId, StampId> take(const Batch& batch);
+  /// Takes each batch from `start` on.
+  OtherTries take(const Batch& batch);
 
  private:
-  std::map<StampId, StampId> take(const Batch& batch, const std::filesystem::path& folder);
-  std::map<StampId, StampId> take(const Batch& batch, Database&& index);
+  OtherTries take(const Batch& batch, const std::filesystem::path& folder);
+  OtherTries take(const Batch& batch, Database&& index);
 
   const inquiry::Archive& archive_;
   std::size_t threads_;

@@ -188,7 +188,7 @@ void ArchiveWriter::tell(bool up, const std::string& problem) {
 }
 
 void ArchiveWriter::work(DeviceId self) {
-  const inquiry::Provenance source = inquiry::taken_now("gateway", "device " + std::to_string(self));
+  const inquiry::Provenance source = inquiry::line_of_gateway(self);
   std::vector<ArchiveBatch> batches;
   std::optional<std::string> told;
   MeshTime noted;

@@ -133,6 +133,8 @@ void Catalogue::take(Rows& volume, const LogId& log, const RangeSet& places) con
                 block.reach.earliest.ns, block.reach.latest.ns, sql_number(block.undated),
                 sql_number(without_true_time), sql_number(stamps), std::int64_t{looseness}});
   };
+  each_absent_try(volume, absent_try_keys(log, places),
+                  [&](DeviceId /*issuer*/, const KeyedStamp& each) { index(each, id); });
   for (const RangeSet whole = whole_blocks(places); const auto& [first, end] : whole.ranges()) {
     file_->run("DELETE FROM blocks WHERE log = ? AND first >= ? AND first < ?",
                {id, sql_number(first), sql_number(end)});
@@ -179,6 +181,9 @@ void Catalogue::expect(const Changes& changes) const {
   for (const DeviceId device : changes.is_all_new ? archive_.devices() : std::vector<DeviceId>()) {
     for (const LogSpan& span : archive_.volume(device).logs(device)) expect(span.log, {0, kMaxSeq + 1});
   }
+  if (changes.is_all_new)
+    each_absent_try(archive_,
+                    [&](DeviceId /*issuer*/, const KeyedStamp& each) { index(each, id_of(each.id.log)); });
   for (const auto& [log, places] : changes.arrived) {
     expect(log, places);
     if (!places.empty()) drop_bookmarks(*this, log, places.first());

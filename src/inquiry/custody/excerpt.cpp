@@ -26,6 +26,16 @@ class Cutter {
   /// See `Cut::overlooked`. Known once it has chosen.
   [[nodiscard]] std::uint64_t overlooked() const { return overlooked_; }
 
+  /// The times of each item that `proof` needs, and the archive lacks.
+  [[nodiscard]] std::vector<Interval<MeshTime>> lacked(const Row& proof) const {
+    std::vector<Interval<MeshTime>> reaches;
+    for (const auto proven = open_proof(unseen_.empty() ? ByteView() : proof.value).value_or(ProvenItems());
+         const Summary& end : proven.ends) {
+      if (unseen_.contains(end.digest)) reaches.push_back(end.reach);
+    }
+    return reaches;
+  }
+
   /// Only reads, so that many devices can be gone through at once.
   const std::vector<LogSpan>& choose(const Judge& judge, const Inventory& inventory, const Search& search) {
     held_ = inventory.sealed.needed(device_, inventory.unsealed, selection_);
@@ -127,22 +137,22 @@ class Cutter {
     spans_.clear();
     checkpoints_.clear();
     overlooked_ = 0;
-    std::set<Digest> unseen = held_;
+    unseen_ = held_;
     const auto take = [&](const Entry& entry) {
       if (!wanted(entry)) return;
       const bool joins = !spans_.empty() && spans_.back().log == entry.log &&
                          (entry.log.stream == Stream::stamps || spans_.back().end >= entry.seq);
       if (!joins) spans_.push_back({entry.log, entry.seq});
       spans_.back().end = entry.seq + 1;
-      unseen.erase(summary_of(entry).digest);
+      unseen_.erase(summary_of(entry).digest);
     };
     for (const auto& [log, its] : places) {
       if (log.stream == Stream::journal || selection_.has(device_))
         volume_.walk(log, its,
-                     {take, [&](const Receipt& each) { unseen.erase(summary_of(each, {}).digest); }});
+                     {take, [&](const Receipt& each) { unseen_.erase(summary_of(each, {}).digest); }});
     }
     const auto take_checkpoint = [&](const Row& row) {
-      if (unseen.erase(summary_of(row).digest) > 0) checkpoints_.push_back(row);
+      if (unseen_.erase(summary_of(row).digest) > 0) checkpoints_.push_back(row);
     };
     for (const auto& [log, its] : checkpointed) {
       for (const auto& [first, end] : its.ranges()) {
@@ -152,7 +162,7 @@ class Cutter {
                               take_checkpoint);
       }
     }
-    return unseen.empty();
+    return unseen_.empty();
   }
 
   [[nodiscard]] bool wanted(const Entry& entry) {
@@ -179,6 +189,7 @@ class Cutter {
   std::set<Digest> held_;
   Interval<MeshTime> held_reach_ = Summary{}.reach;
   std::uint64_t overlooked_ = 0;
+  std::set<Digest> unseen_;
 };
 
 /// Earlier releases took any two witnesses for neighbours, and any accuser at its word, so they gave some
@@ -318,7 +329,7 @@ bool open_account(Seal& seal, const Manifest& fresh) {
   return std::ranges::all_of(seal.manifest.value().shares, [&](auto& each) {
     const auto known = fresh.shares.find(each.first);
     return open_pages(each.first, each.second,
-                      known != fresh.shares.end() ? known->second.pages : std::vector<Page>(),
+                      known != fresh.shares.end() ? known->second.pages : std::vector<Page>(), fresh.secret(),
                       [&](const Page& page) { return seal.log.text_of(each.first, page); });
   });
 }
@@ -362,6 +373,18 @@ bool bears_on(const Finding& finding, const Selection& selection, const std::vec
          (is_remark(finding.kind) && names_any_of(finding, spans));
 }
 
+/// A sealed try bears on the time up to its retry, of which its own segment knows nothing.
+void tell_of_retired(const Archive& archive, const std::vector<Interval<MeshTime>>& lacked,
+                     std::vector<Finding>& missing) {
+  if (lacked.empty() || archive.snapshot()->retired().empty()) return;
+  Interval<MeshTime> when = lacked[0];
+  for (const Interval<MeshTime>& each : lacked) when = when.hull(each);
+  missing.push_back({.log = kWholeArchive,
+                     .kind = FindingKind::awaited,
+                     .detail = kNeedsRetired,
+                     .when = when.earliest <= when.latest ? when : kAllTime});
+}
+
 Shown shown_with(const Selection& selection, std::map<DeviceId, std::vector<LogSpan>>& spans,
                  const Readings& readings) {
   return {[&](const Finding& finding) {
@@ -392,6 +415,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     Readings readings;
     std::vector<Row> proofs;
     std::vector<Row> early_proofs;
+    std::vector<Interval<MeshTime>> lacked;
     const Stocktake stock =
         take_stock(judge, threads,
                    [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
@@ -407,6 +431,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                      made.cut.overlooked += cutter.overlooked();
                      made.records += cutter.copy(judge.covers(), excerpt, readings);
                      proofs.push_back(cutter.proof(inventory.sealed, inventory.unsealed));
+                     std::ranges::copy(cutter.lacked(proofs.back()), std::back_inserter(lacked));
                      if (inventory.early_items)
                        early_proofs.push_back(cutter.proof({}, *inventory.early_items));
                    });
@@ -422,6 +447,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
         if (bears_on(finding, selection, spans[device])) bearing.push_back(finding);
       }
     }
+    tell_of_retired(archive, lacked, made.missing);
     adopt_seal(archive, stock, excerpt, bearing, made);
     for (const Row& row : excerpt_header(*archive.roster(), made.cut, shown_with(selection, spans, readings)))
       excerpt.put(row);

@@ -5,6 +5,9 @@
 
 namespace meshtime::inquiry {
 
+inline constexpr const char* kNeedsRetired =
+    "the excerpt will not verify unless the retired segments of that time are attached first";
+
 struct Excerpted {
   std::uint64_t records = 0;
   Cut cut;

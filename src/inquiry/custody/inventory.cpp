@@ -181,14 +181,15 @@ std::vector<Finding> discreetly(std::vector<Finding> findings) {
 /// Keeps the pages of accounts in the catalogue, if there is one.
 class Accounts {
  public:
-  explicit Accounts(const Catalogue* catalogue) : catalogue_(catalogue) {}
+  Accounts(const Catalogue* catalogue, const Manifest& manifest)
+      : catalogue_(catalogue), secret_(manifest.secret()) {}
 
   /// Safe from any thread.
   void give(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of) {
     KnownPages before;
     if (catalogue_ != nullptr) catalogue_->file().recall(memo_of(device), before);
     KnownPages after = before;
-    give_account(device, share, reach_of, after);
+    give_account(device, share, reach_of, secret_, after);
     const std::lock_guard lock(mutex_);
     if (catalogue_ != nullptr && after != before) changed_[device] = std::move(after);
   }
@@ -204,6 +205,7 @@ class Accounts {
   static std::string memo_of(DeviceId device) { return "pages " + std::to_string(device); }
 
   const Catalogue* catalogue_;
+  std::optional<Digest> secret_;
   std::mutex mutex_;
   std::map<DeviceId, KnownPages> changed_;
 };
@@ -324,7 +326,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
     manifest.shares[device].timeless = undated[device];
     stock.early_roots[device];
   }
-  Accounts accounts(judge.catalogue());
+  Accounts accounts(judge.catalogue(), manifest);
   std::atomic<bool> has_grown = false;
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     const DeviceId device = devices[job];

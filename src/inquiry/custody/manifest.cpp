@@ -14,6 +14,7 @@ using Fields = std::vector<std::string>;
 using std::to_string;
 
 constexpr std::string_view kFirstLine = "meshtime manifest ";
+constexpr std::size_t kSaltDigits = 32;
 
 template <class Number>
 Number number(const std::string& text, int base = 10) {
@@ -168,6 +169,7 @@ std::vector<Page::Content> cut_into_pages(const Manifest::Share& share) {
 
 Digest digest_of(const Page::Content& content) {
   Writer all;
+  if (content.secret) all.raw(*content.secret);
   const auto add = [&](auto... numbers) { (all.word(static_cast<std::uint64_t>(numbers)), ...); };
   for (const Finding& each : content.findings) {
     add(each.log.boot, each.log.stream, each.first, each.last, each.stamp.value_or(SIZE_MAX), each.kind,
@@ -194,15 +196,24 @@ void Manifest::add_source(Provenance source) {
   source_list = SourceList(sources);
 }
 
+std::optional<Digest> Manifest::secret() const {
+  // An archive's digest is its root, which may be public.
+  const auto first = std::ranges::find_if(
+      sources, [](const Provenance& each) { return each.digest && each.kind != "archive"; });
+  return first == sources.end() ? std::nullopt
+                                : std::optional(sha256(bytes_of("secret\t" + to_line(*first))));
+}
+
 bool take_statement(const std::string& line, DeviceId device, Manifest::Share& share) {
   const Fields fields = split_text(line, '\t');
   if (fields.size() < 5 || fields[4] != to_string(device) ||
       !take_remark({fields.begin() + 3, fields.end()}, share))
     return false;
+  const std::string audience = split_text(fields[0], ' ')[0];
   const Summary summary{.digest = statement_digest(line),
                         .reach = {{number<Nanos>(fields[1])}, {number<Nanos>(fields[2])}},
-                        .of_device = fields[0] == "device",
-                        .of_mine = fields[0] == "mine"};
+                        .of_device = audience == "device",
+                        .of_mine = audience == "mine"};
   share.statements.push_back({line, summary});
   if (fields[3] == "finding") share.statements.back().finding = share.findings.back();
   if (fields[3] == "unbroken") {
@@ -215,9 +226,11 @@ bool take_statement(const std::string& line, DeviceId device, Manifest::Share& s
 std::vector<Statement> statements_of(DeviceId device, const Page::Content& content) {
   Manifest::Share share;
   const auto state = [&](bool to_all, Interval<MeshTime> reach, const std::string& remark) {
-    take_statement(
-        fmt::format("{}\t{}\t{}\t{}", to_all ? "mine" : "device", reach.earliest.ns, reach.latest.ns, remark),
-        device, share);
+    const std::string rest = fmt::format("\t{}\t{}\t{}", reach.earliest.ns, reach.latest.ns, remark);
+    const std::string salt =
+        content.secret ? ' ' + to_hex(sha256(bytes_of(to_hex(*content.secret) + rest))).substr(0, kSaltDigits)
+                       : "";
+    take_statement((to_all ? "mine" : "device") + salt + rest, device, share);
   };
   for (std::size_t each = 0; each < content.findings.size(); ++each)
     state(bears_on_all_devices(content.findings[each]), content.reaches.at(each),
@@ -240,9 +253,10 @@ std::string text_of(const std::vector<Statement>& statements) {
 }
 
 void give_account(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of,
-                  KnownPages& known) {
+                  const std::optional<Digest>& secret, KnownPages& known) {
   const KnownPages earlier = std::exchange(known, {});
   std::vector<Page::Content> contents = cut_into_pages(share);
+  for (Page::Content& content : contents) content.secret = secret;
   const auto state = [&](Page::Content& content) {
     std::ranges::transform(content.findings, std::back_inserter(content.reaches), reach_of);
     return statements_of(device, content);
@@ -262,7 +276,7 @@ void give_account(DeviceId device, Manifest::Share& share, const Manifest::Reach
 }
 
 bool open_pages(DeviceId device, Manifest::Share& share, const std::vector<Page>& fresh,
-                const std::function<std::string(const Page&)>& read) {
+                const std::optional<Digest>& secret, const std::function<std::string(const Page&)>& read) {
   std::map<Digest, std::shared_ptr<const Page::Content>> known;
   for (const Page& page : fresh) known[page.root.digest] = page.content;
   for (Page& page : share.pages) {
@@ -272,7 +286,10 @@ bool open_pages(DeviceId device, Manifest::Share& share, const std::vector<Page>
       for (const std::string& line : split_text(read(page), '\n')) take_statement(line, device, its);
       Page::Content content{std::move(its.findings), {}, std::move(its.stretches)};
       for (const Statement& each : its.statements) content.reaches.push_back(each.summary.reach);
-      if (root_over(statements_of(device, content)) != page.root) return false;
+      const auto fits = [&] { return root_over(statements_of(device, content)) == page.root; };
+      // Version 0.5 salted none.
+      if (!fits()) content.secret = secret;
+      if (!fits()) return false;
       page.content = std::make_shared<const Page::Content>(std::move(content));
     }
     std::ranges::copy(page.content->findings, std::back_inserter(share.findings));

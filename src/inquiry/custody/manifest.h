@@ -28,6 +28,7 @@ struct Page {
     std::vector<Interval<MeshTime>> reaches;  ///< Of each of those.
     StretchesByStart stretches;
     std::vector<std::set<StampId>> tries;
+    std::optional<Digest> secret;  ///< See `Manifest::secret`.
   };
 
   Summary root;
@@ -80,6 +81,9 @@ struct Manifest {
   std::optional<Extension> extends;
 
   void add_source(Provenance source);
+  /// Statements are salted with it, so that nobody can confirm a guess at one that an excerpt hides. It comes
+  /// from the first source that cannot be guessed either, and so stays as the archive grows or is copied.
+  [[nodiscard]] std::optional<Digest> secret() const;
   /// Whether it counts a stamp as one that no span can be sure to select. Version 1 overlooks those that have
   /// any time at all.
   [[nodiscard]] bool is_timeless(const Answer& answer) const;
@@ -89,13 +93,13 @@ struct Manifest {
 
 /// Makes the share's account from its findings and stretches. Leaves its pages in `known`, and no others.
 void give_account(DeviceId device, Manifest::Share& share, const Manifest::ReachOf& reach_of,
-                  KnownPages& known);
+                  const std::optional<Digest>& secret, KnownPages& known);
 std::vector<Statement> statements_of(DeviceId device, const Page::Content& content);
 std::string text_of(const std::vector<Statement>& statements);
 /// Adds what the pages of a seal's share say to the rest. It reads only those that `fresh` lacks. False if
 /// one is damaged.
 bool open_pages(DeviceId device, Manifest::Share& share, const std::vector<Page>& fresh,
-                const std::function<std::string(const Page&)>& read);
+                const std::optional<Digest>& secret, const std::function<std::string(const Page&)>& read);
 /// The sources and statements, which a seal keeps beside the text. Empty before version 3.
 std::string account_text(const Manifest& manifest);
 /// Adds them to the parsed text. False unless they are the ones that it covers.

@@ -11,6 +11,7 @@
 #include "inquiry/custody/inventory.h"
 #include "inquiry/intake/kept_heads.h"
 #include "inquiry/intake/readings.h"
+#include "inquiry/intake/remains.h"
 #include "inquiry/intake/retention.h"
 
 namespace meshtime::inquiry {
@@ -97,6 +98,16 @@ std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
   return error.what();
 }
 
+void take_retired_tries(Intake& intake, const Archive& other) {
+  if (other.snapshot()->retired().empty()) return;
+  const archive::Places lacked = lacking(intake.archive(), retired_places(*other.snapshot()));
+  for (const archive::SnapshotPtr files = other.snapshot(); const auto& segment : files->segments) {
+    if (segment->is_retired() && segment->bears_on(lacked))
+      intake.put(absent_try_items(intake.archive(), retired_tries(*segment)));
+  }
+  intake.commit();
+}
+
 /// Throws NotProven unless our own disk has all of it by the end.
 void secure(Intake& intake, const Archive& other, const archive::Segment& segment) {
   constexpr std::size_t kPacksAtOnce = 1024;
@@ -176,6 +187,7 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   const archive::Items heads = lost_heads(other, intake.archive().roster());
   intake.put(heads);
   intake.commit();
+  if (!news) take_retired_tries(intake, other);
   std::ranges::move(other.snapshot()->losses(), std::back_inserter(problems));
   if (is_cut_short(other)) problems.emplace_back(kCutShort);
   // In a copy of a running archive, the heads may be a moment ahead.

@@ -6,6 +6,7 @@
 
 #include "archive/proof.h"
 #include "common/base/error.h"
+#include "inquiry/intake/absent.h"
 #include "inquiry/trace/trail_book.h"
 #include "verify/verify.h"
 
@@ -246,13 +247,19 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
 
 void Intake::merge(Rows& volume, DeviceId device, const std::string& name, const archive::Places* only) {
   Merge merge(*this, volume, name);
-  merge.take(only != nullptr ? archive::Places(only->lower_bound({device}), only->lower_bound({device + 1}))
-                             : everything_in(volume));
+  archive::Places news;
+  if (only != nullptr) news.insert(only->lower_bound({device}), only->lower_bound({device + 1}));
+  merge.take(only != nullptr ? news : everything_in(volume));
   merge.finish();
   if (!archive_.roster()->entry(device)) return;
   archive::Items items;
-  for (const Table table : {kDamageTable, kOwnDiskTable})
-    volume.scan(device_key(table, device), [&](const Row& row) { add_row(items, row); });
+  const auto take_row = [&](const Row& row) { add_row(items, row); };
+  for (const Table table : {kDamageTable, kOwnDiskTable, kAbsentTable})
+    volume.scan(device_key(table, device), take_row);
+  if (only == nullptr) volume.scan(device_key(kAbsentTriesTable, device), take_row);
+  for (const auto& [log, places] : news) {
+    volume.scan(absent_try_keys(log, places), take_row);
+  }
   put(std::move(items));
 }
 

@@ -5,10 +5,13 @@
 #include <fstream>
 #include <sstream>
 
+#include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
+#include "host/os/entropy.h"
 #include "host/os/files.h"
+#include "host/provision/folder.h"
 #include "host/store/store.h"
 #include "inquiry/intake/remains.h"
 #include "inquiry/intake/retirement.h"
@@ -49,6 +52,15 @@ std::vector<MeshTime> replacements_of(DeviceId gateway, const Roster& roster) {
   return times;
 }
 
+/// Notes are by the mine's clock, which may be behind the authority's. One of a new unit would then pass for
+/// the old unit's.
+bool is_before_its_unit(MeshTime time, DeviceId gateway, const Roster& roster) {
+  const std::vector<KeyTerm> keys = roster.keys(gateway);
+  // The update that ends the old key may have yet to come.
+  return keys.size() > 1 && keys[0].began >= TrueTime{time.ns} &&
+         (!keys[1].ended || keys[1].ended == keys[0].began);
+}
+
 Provenance line_of_reach(DeviceId gateway, MeshTime time) {
   return taken_now(fmt::format("{} {}", kReached, time.ns), kind_of_source("device", gateway));
 }
@@ -58,7 +70,7 @@ void find_replaced_units(DeviceId gateway, const std::set<Nanos>& reaches, const
   for (const MeshTime replaced : replacements_of(gateway, roster)) {
     const auto later = reaches.upper_bound(replaced.ns);
     const Nanos time = later == reaches.begin() ? 0 : *std::prev(later);
-    if (time >= replaced.ns - kOldestNote && time > 0) continue;
+    if (time == replaced.ns) continue;
     findings.push_back(
         {.log = kWholeArchive,
          .kind = FindingKind::missing_gateway,
@@ -125,7 +137,7 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
     const Nanos time = until->second;
     const MeshTime left = end_of_service(gateway, *archive.roster());
     if (time >= owed[until->first] &&
-        (!stamping || time >= std::min(stamping->latest, left).ns - kOldestNote)) {
+        (!stamping || time >= std::min(stamping->latest.ns - kOldestNote, left.ns))) {
       find_replaced_units(gateway, reaches[until->first], *archive.roster(), findings);
       continue;
     }
@@ -177,6 +189,20 @@ void list_replaced_units(const Archive& archive, const std::map<DeviceId, MeshTi
   }
 }
 
+/// A gateway notes nothing once it is ended. If its own archive has that update, and went on until then, it
+/// has all that the gateway took.
+MeshTime to_its_end(const Archive& archive, DeviceId gateway, MeshTime time) try {
+  if (!exists(archive.path() / kGatewayFile)) return time;
+  const RosterPtr own = load_roster(archive.path() / kRosterFile);
+  std::vector<MeshTime> ends = replacements_of(gateway, *own);
+  ends.push_back(end_of_service(gateway, *own));
+  const auto end =
+      std::ranges::find_if(ends, [&](MeshTime each) { return each > time && each - time <= kOldestNote; });
+  return end == ends.end() ? time : *end;
+} catch (const BadInput&) {
+  return time;
+}
+
 std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime>& times) {
   auto earlier = read_notes(std::ifstream(archive.path() / kReachedFile));
   const std::uint64_t count = archive.snapshot()->count();
@@ -194,6 +220,7 @@ std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime
 }  // namespace
 
 void note_reached(const Archive& archive, DeviceId gateway, MeshTime now) try {
+  if (is_before_its_unit(now, gateway, *archive.roster())) return;
   list_replaced_units(archive, {{gateway, now}}, true);
   overwrite_file(archive.path() / kReachedFile, bytes_of(notes_with(archive, {{gateway, now}})));
   archive::sync_if_there(archive.path() / kReachedFile);
@@ -226,7 +253,15 @@ std::vector<Provenance> failed_readings(const std::vector<Provenance>& sources) 
 }
 
 std::vector<Provenance> failed_readings(const Archive& archive) {
-  std::vector<Provenance> failed = failed_readings(archive.sources());
+  const std::vector<Provenance> sources = archive.sources();
+  std::vector<Provenance> failed = failed_readings(sources);
+  // The lines of two archives' mirrors have one name, so their order says nothing of what both together lack.
+  const auto is_a_lack = [&](const Provenance& each) { return lack_behind(each, sources).has_value(); };
+  if (const auto last = std::find_if(sources.rbegin(), sources.rend(), is_a_lack); last != sources.rend()) {
+    const Absences absences = absences_of(archive);
+    if (absences.is_told && !absences.until) std::erase_if(failed, is_a_lack);
+    if (absences.until && std::ranges::none_of(failed, is_a_lack)) failed.push_back(*last);
+  }
   // `collect` names a device before that, and notes how far its logs went.
   const auto lacked_retired = [](const Provenance& each) {
     return each.problem.ends_with(kLacksRetired) && each.problem != kLacksRetired;
@@ -247,9 +282,9 @@ Provenance line_of(const Lack& lack, const std::string& source) {
 }
 
 std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Provenance>& sources) {
+  if (failed.problem != kLacksRetired) return std::nullopt;
   const auto line = std::ranges::find(sources, failed);
-  if (failed.problem != kLacksRetired || line == sources.begin() || line == sources.end())
-    return std::nullopt;
+  if (line == sources.begin() || line == sources.end()) return std::nullopt;
   const Provenance& before = *std::prev(line);
   const std::vector<std::string> words = split_text(before.kind, ' ');
   if (before.name != failed.name || words.size() != 4 || words[0] != kLacks) return std::nullopt;
@@ -268,9 +303,13 @@ bool is_cut_short(const Archive& archive) {
          (archive.is_behind_its_sources() || has_notes_beyond(archive, now->cursor().count));
 }
 
+Provenance line_of_gateway(DeviceId gateway) {
+  return taken_now("gateway", kind_of_source("device", gateway),
+                   sha256(bytes_of(to_hex(random_word()) + to_hex(random_word()))));
+}
+
 std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
-  const std::string name = kind_of_source("device", gateway);
-  return {taken_now(fmt::format("{} 0", kReached), name), taken_now("gateway", name)};
+  return {line_of_reach(gateway, {}), line_of_gateway(gateway)};
 }
 
 std::vector<Provenance> lines_of_donors(const Archive& archive, DeviceId self) {
@@ -300,7 +339,7 @@ std::vector<Provenance> lines_of_reach(const Archive& archive) {
     const std::string name = kind_of_source("device", gateway);
     if (const ReachNote& newest = notes[gateway].front(); newest.count > archive.snapshot()->count())
       lines.push_back(taken_now(fmt::format("{} {}", kShort, newest.time.ns), name));
-    lines.push_back(line_of_reach(gateway, time));
+    lines.push_back(line_of_reach(gateway, to_its_end(archive, gateway, time)));
   }
   return lines;
 }
@@ -374,7 +413,7 @@ std::vector<Finding> findings_on_sources(const Archive& archive,
          .detail = fmt::format("{} was not read in full: {}", source.name, source.problem),
          .discreet = fmt::format("a source that was collected at {} was not read in full", source.taken)});
     if (const auto lack = lack_behind(source, sources))
-      findings.back().when = {kAllTime.earliest, lack->until};
+      findings.back().when = {kAllTime.earliest, absences_of(archive).until.value_or(lack->until)};
   }
   return findings;
 }

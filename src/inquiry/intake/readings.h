@@ -22,6 +22,8 @@ bool is_cut_short(const Archive& archive);
 inline constexpr const char* kCutShort = "its newest file has been cut short";
 /// As much of those notes as the archive's logs bear out.
 std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
+/// Its digest is random, for `Manifest::secret`.
+Provenance line_of_gateway(DeviceId gateway);
 /// Lines that say that a gateway was read, though no further than a note shows.
 std::vector<Provenance> lines_of_gateway(DeviceId gateway);
 /// For a gateway that may have begun with a copy of another's archive: how far that copy goes.

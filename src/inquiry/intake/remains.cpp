@@ -66,8 +66,12 @@ class Sifter {
 
   void take(const archive::Item& item) {
     const Table table{item.key[0]};
-    if (table == kDamageTable || table == kOwnDiskTable || table == archive::kHadTable)
+    if (table == kDamageTable || table == kOwnDiskTable || table == archive::kHadTable ||
+        table == kAbsentTable)
       staying_.push_back(item);
+    if (table == kAbsentTriesTable)
+      std::ranges::copy(item.value,
+                        std::back_inserter(tries_[std::string(as_text(archive::arrival_of(item, {}).key))]));
     if (table == Table::checkpoints && is_repeat(item)) staying_.push_back(item);
     const auto place = parse_place(item.key);
     if (const auto entry = item.blobs.empty() ? std::nullopt : archive::entry_of(item)) {
@@ -127,14 +131,7 @@ class Sifter {
 
   void take_tries(const Entry& entry, const archive::Item& item) {
     Writer out;
-    for (const auto& [name, id] : keyed_stamps(entry)) {
-      out.varint(issuer_now(entry, *roster_));
-      out.raw(name);
-      out.varint(id.log.device);
-      out.word(id.log.boot);
-      out.varint(id.seq);
-      out.varint(id.index);
-    }
+    for (const KeyedStamp& each : keyed_stamps(entry)) write_try(out, issuer_now(entry, *roster_), each);
     if (!out.view().empty()) tries_[std::string(as_text(item.key))] = out.take();
   }
 
@@ -290,17 +287,14 @@ MeshTime end_of_retired(const archive::Snapshot& files) {
   return end;
 }
 
-void each_retired_try(const Segment& retired, const std::function<void(DeviceId, const KeyedStamp&)>& visit) {
-  retired.each_remaining(kTriesTable, [&](const Row& row) {
-    for (Reader in(row.value); in.ok() && !in.rest().empty();) {
-      const auto issuer = static_cast<DeviceId>(in.varint(kMaxDevices));
-      const KeyedStamp stamp{in.array<sizeof(EventName)>(),
-                             {{static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
-                              in.varint(kMaxSeq),
-                              static_cast<std::size_t>(in.varint())}};
-      if (in.ok()) visit(issuer, stamp);
-    }
-  });
+void each_retired_try(const Segment& retired, const TryVisitor& visit) {
+  retired.each_remaining(kTriesTable, [&](const Row& row) { read_tries(row.value, visit); });
+}
+
+Bytes retired_tries(const Segment& retired) {
+  Writer out;
+  retired.each_remaining(kTriesTable, [&](const Row& row) { out.raw(row.value); });
+  return out.take();
 }
 
 std::vector<Finding> findings_on_retired(const Archive& archive) {

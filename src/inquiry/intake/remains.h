@@ -2,8 +2,7 @@
 // Nobody signs the file, so a log's retired stamps are dated as a gap is: by signed entries at both ends.
 #pragma once
 
-#include "device/record/tries.h"
-#include "inquiry/archive.h"
+#include "inquiry/intake/absent.h"
 
 namespace meshtime::inquiry {
 
@@ -19,8 +18,9 @@ MeshTime end_of_retired(const archive::Snapshot& files);
 
 /// Its stamps that have retry keys, in their order of arrival, each with its `issuer_now` when it was
 /// retired.
-void each_retired_try(const archive::Segment& retired,
-                      const std::function<void(DeviceId issuer, const KeyedStamp&)>& visit);
+void each_retired_try(const archive::Segment& retired, const TryVisitor& visit);
+/// The same, for `read_tries`.
+Bytes retired_tries(const archive::Segment& retired);
 
 /// By the files' own word. A sealed item is excused only at the times that these name.
 std::vector<Finding> findings_on_retired(const Archive& archive);

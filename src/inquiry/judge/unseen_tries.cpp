@@ -33,6 +33,14 @@ Events tries_here(const Judge& judge, bool of_all) {
   return events;
 }
 
+bool has_absent_tries(const Archive& archive) {
+  return std::ranges::any_of(archive.devices(), [&](DeviceId each) {
+    return !Volume(archive.snapshot(), each)
+                .items(keys_under(device_key(kAbsentTriesTable, each), 1))
+                .empty();
+  });
+}
+
 /// Whether it is disowned, and a neighbour saw it. A thief can make any number that nobody saw.
 bool is_disowned_but_seen(const Judge& judge, const StampId& id) try {
   Volume volume = judge.archive().volume(id.log.device);
@@ -58,7 +66,7 @@ bool is_surely_later(const std::pair<const StampId, Try>& one, const std::pair<c
 
 std::multimap<DeviceId, Finding> doubts_from_unseen_tries(const Judge& judge) {
   const archive::SnapshotPtr files = judge.archive().snapshot();
-  const Events events = tries_here(judge, !files->retired().empty());
+  const Events events = tries_here(judge, !files->retired().empty() || has_absent_tries(judge.archive()));
   std::map<StampId, std::string> doubts;
   const auto doubt = [&](const std::pair<const StampId, Try>& each, const StampId& rival, const char* state) {
     if (!each.second.has_capture)
@@ -73,16 +81,19 @@ std::multimap<DeviceId, Finding> doubts_from_unseen_tries(const Judge& judge) {
       }
     }
   }
-  const auto take_retired = [&](DeviceId issuer, const KeyedStamp& rival) {
+  const char* whereabouts = "in a retired segment";
+  const auto take_unseen = [&](DeviceId issuer, const KeyedStamp& rival) {
     const auto here = events.find({rival.event, issuer});
     if (here == events.end() || here->second.contains(rival.id)) return;
     for (const auto& each : here->second) {
-      if (!is_surely_later({rival.id, {}}, each)) doubt(each, rival.id, "in a retired segment");
+      if (!is_surely_later({rival.id, {}}, each)) doubt(each, rival.id, whereabouts);
     }
   };
   for (const auto& segment : files->segments) {
-    if (segment->is_retired() && !events.empty()) each_retired_try(*segment, take_retired);
+    if (segment->is_retired() && !events.empty()) each_retired_try(*segment, take_unseen);
   }
+  whereabouts = "among the retired records that this archive lacks";
+  if (!events.empty()) each_absent_try(judge.archive(), take_unseen);
   std::multimap<DeviceId, Finding> findings;
   for (const auto& [id, detail] : doubts)
     findings.emplace(id.log.device, Finding{id.log, id.seq, id.seq, id.index, FindingKind::disputed, detail});

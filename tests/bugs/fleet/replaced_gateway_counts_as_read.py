@@ -1,4 +1,5 @@
 """A fall buries a gateway, whose archive alone has a stamp. A new unit replaces it, and begins an empty archive.
+The authority's calendar is a little ahead of the mine's clock.
 
 Right: the buried archive was never read, so the audit still says INCOMPLETE.
 With CONTROL=1, the gateway is not replaced.
@@ -8,9 +9,15 @@ import time
 from pathlib import Path
 
 from rig import Mine, archived, ask, must, require, text, until
-from rig.units import CONTROL, add_spare, replace
+from rig.archives import at_another_time
+from rig.units import CONTROL, add_spare, ask_to_join
 
-OLDEST_NOTE_S = 30  # A gateway counts as read for this long after its last note.
+AHEAD_S, TAI_LESS_UTC_S = 20, 37
+
+
+def has_noted(archive: Path, date_s: float) -> bool:
+    words = (archive / "reached").read_text().split() if (archive / "reached").exists() else []
+    return len(words) > 1 and int(words[1]) > (date_s + TAI_LESS_UTC_S) * 10**9
 
 
 def case(folder: Path) -> None:
@@ -24,13 +31,15 @@ def case(folder: Path) -> None:
     mine.stamp(1, "shot")
     until(lambda: "roof cracks" in archived(mine.archives[6]) and "shot" in archived(mine.archives[0]), "the archives")
     mine.stop(4, 5, 6)
-    time.sleep(OLDEST_NOTE_S + 1)
     sources = [mine.archives[0]]
     if not CONTROL:
-        replace(mine, 6, unit, gateway=0)
+        at_another_time(f"+{AHEAD_S}", "--device", mine.devices[0], "roster", "admit", "--mine", mine.authority,
+                        ask_to_join(mine, unit), "--replaces", "post-6")
+        date_s = time.time() + AHEAD_S
         sources.append(mine.devices[unit] / "archive")
+        until(lambda: mine.answers(unit) and mine.synchronized(unit), "the new unit")
         mine.stamp(unit, "afterwards")
-        until(lambda: "afterwards" in archived(sources[1]), "the new archive")
+        until(lambda: "afterwards" in archived(sources[1]) and has_noted(sources[1], date_s), "the new archive")
     text("collect", folder / "all", *sources)
     audit = ask("audit", folder / "all")
     require("roof cracks" in archived(folder / "all") or not audit["sound"],
