@@ -5,12 +5,14 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import Mine, eventually, status, until
+from rig import Mine, eventually, must, status, until
 
 
 def case(folder: Path) -> None:
-    mine = Mine(folder, 8, gateways=[0, 7], disks_mb={2: 1})
+    # Each stamp waits for its holders' disks, so a stall of this host's would pass for the bug.
+    mine = Mine(folder, 8, gateways=[0, 7], disks_mb=dict.fromkeys(range(8), 600) | {2: 1})
     for number, archive in mine.archives.items():
+        must("mount", "-t", "tmpfs", "tmpfs", archive.parent)
         mine.settings[number]["gateway"] = {"archive": str(archive), "collector_key": str(mine.collector / "key")}
     mine.settle()
     until(lambda: status(mine.devices[2])["gateway"] is not None, "a gateway")
