@@ -21,15 +21,17 @@ def case(folder: Path) -> None:
     with Bridge(mine.devices[0]), Bridge(mine.devices[1]), Bridge(mine.devices[2]):
         mine.await_anchor()
         time.sleep(30)
-        mine.cut([SENSOR], range(SENSOR))  # So that no frame waits for it.
+        mine.cut([SENSOR], range(SENSOR))  # So that it stamps before it hears anybody.
         with mine.frozen([SENSOR]):
             time.sleep(10)
-            mine.heal()
         stamp = mine.timed_stamp(SENSOR, "all clear")
-        assert misses_by(stamp) > 9, "it heard its neighbours first"
+        mine.heal()
+        assert misses_by(stamp) > 9, stamp
         time.sleep(60)
         mine.stop()
     command("collect", archive, *mine.devices, "--roster", mine.roster)
+    record.unlink()
+    command("export", archive, stamp["id"], "--out", record)
     asked = {"verify --archive": command("verify", record, "--archive", archive)}
     if not CONTROL:
         asked["verify, with receipts"] = command("verify", record, "--roster", mine.roster)
