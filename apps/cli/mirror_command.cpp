@@ -73,6 +73,15 @@ RosterPtr first_roster(const mirror::Plan& plan) {
   return nullptr;
 }
 
+/// That of this host's device, if its roster has the key.
+std::optional<PublicKey> authority_at_hand(const Arguments& arguments) try {
+  const RosterPtr roster = load_roster(std::filesystem::path(arguments.device()) / kRosterFile);
+  return roster->holder(read_key(given_key_file(arguments)).public_key) ? std::optional(roster->authority())
+                                                                        : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
 /// A key's folder remembers its mine, as a device's does. So only a key that has never learnt of any takes
 /// the word of whoever answers.
 void hold_to_pinned_authority(const Arguments& arguments, const Roster& roster, bool is_hearsay) {
@@ -82,7 +91,9 @@ void hold_to_pinned_authority(const Arguments& arguments, const Roster& roster, 
     known = load_roster(folder / kRosterFile)->authority();
   if (known && is_hearsay) require_authority(roster, *known);
   if (known) return;
-  if (is_hearsay) {
+  if (const auto at_hand = is_hearsay ? authority_at_hand(arguments) : std::nullopt) {
+    require_authority(roster, *at_hand);
+  } else if (is_hearsay) {
     warn(
         fmt::format("nothing says which mine this key is for, so it is taken to be that of the authority {}. "
                     "Give --authority to check that",

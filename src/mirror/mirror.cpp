@@ -278,17 +278,22 @@ class Switchboard {
 
 RosterPtr ask_for_roster(const std::vector<Address>& seeds, const KeyPair& key) {
   std::string troubles;
+  std::vector<RosterPtr> offered;
   for (const Address& seed : seeds) {
     try {
       const Descriptor socket = tcp_socket(seed);
       connect_to(socket, seed);
       Channel channel(socket, key, Channel::Role::calls);
-      return open_roster(exchange(channel, {}).roster);
+      offered.push_back(open_roster(exchange(channel, {}).roster));
     } catch (const std::runtime_error& error) {
       troubles += fmt::format("{}{}: {}", troubles.empty() ? "" : "; ", seed.text(), error.what());
     }
   }
-  throw std::runtime_error(troubles);
+  if (offered.empty()) throw std::runtime_error(troubles);
+  if (std::ranges::any_of(
+          offered, [&](const RosterPtr& each) { return each->authority() != offered[0]->authority(); }))
+    throw BadInput("those gateways are of different mines: give this one's --roster");
+  return offered[0];
 }
 
 namespace {

@@ -1,6 +1,7 @@
 """An inquiry spans a finished archive and the next, so the auditor collects both into a new one.
 
-Right: that has every record, and does not say that it lacks any. With CONTROL=1 the gateway was never relieved.
+Right: that has every record, and does not say that it lacks any. One that skips a month does say so, in any order.
+With CONTROL=1 the gateway was never relieved.
 """
 
 from pathlib import Path
@@ -19,9 +20,21 @@ def case(folder: Path) -> None:
     text("segments", "mend", kept)
     until(lambda: run(*mirror_words(mine, first), *["--relieve"] * (not CONTROL)).returncode == 0
           and (CONTROL or "january" not in archived(kept)), "the first archive")
+    text("collect", january := folder / "backup", first)
     uploaded(mine, "february")
     mirror_once(mine, second)
     text("collect", both, first, second)
     code, lines, warning = events(both)
     assert {each["label"] for each in lines} == {"january", "february"}
     require(code == 0, f"nothing is missing, but `events` says {warning}; {verdict(command('audit', both))}")
+    if CONTROL:
+        return
+    text("segments", "mend", kept)
+    until(lambda: run(*mirror_words(mine, first), "--relieve") and "february" not in archived(kept), "the relief")
+    uploaded(mine, "march")
+    mirror_once(mine, third := folder / "2027-03")
+    for source in (third, january):
+        command("collect", folder / "ends", source)
+    code, lines, _ = events(folder / "ends")
+    assert {each["label"] for each in lines} == {"january", "march"}
+    require(code == 1, "a month is missing, and `events` does not say so")

@@ -5,12 +5,14 @@ Right: the next archive does not put the shot after the alarm, with no caution, 
 With CONTROL=1 the first archive goes on.
 """
 
+import itertools
 import json
+import os
 import time
 from pathlib import Path
 
 from rig import Mine, archived, require, run, text, until
-from rig.archives import CONTROL, GATEWAY, command
+from rig.archives import CONTROL, GATEWAY, command, own_cache
 from rig.surface import events, mirror_once, mirror_words
 
 OTHERS, HOLDERS, ISSUER = range(5), (5, 6), 7
@@ -46,7 +48,13 @@ def case(folder: Path) -> None:
           "the retry")
     mine.stop()
     print("the gateway's:", command("compare", retry.id, alarm.id, "--archive", kept).stdout)
-    done = command("--json", "compare", retry.id, alarm.id, "--archive", archive)
-    streamed = [(each["label"], each["caution"]) for each in events(archive)[1]]
-    require(done.returncode != 0 or json.loads(done.stdout)["order"] != "after",
-            f"the shot came before the alarm, but `compare` says after: {done.stderr!r}. `events` gives {streamed}")
+    own_cache(folder)
+    command("collect", folder / "by disk", kept)
+    command("collect", folder / "backup", archive)
+    for each, large in itertools.product((archive, folder / "by disk", folder / "backup"), ("100000", "1")):
+        os.environ["MESHTIME_LARGE_ARCHIVE"] = large
+        done = command("--json", "compare", retry.id, alarm.id, "--archive", each)
+        require(json.loads(done.stdout)["order"] != "after",
+                f"the shot came before the alarm, but `compare` says after in {each.name}")
+        require(all(shot.id in line["caution"] for line in events(each)[1] if line["id"] == retry.id),
+                f"{each.name} streams the retry as a new event")

@@ -23,6 +23,8 @@ def case(folder: Path) -> None:
     other.settle()
     alarm = other.client(3).stamp(meshtime.Event.of(b"CH4 9%", label="made-up gas", carry=True, urgent=True))
     assert other.client(3).wait_delivered(alarm.id, 120)
+    done = ours.at(1, "mirror", folder / "at home", "--key", ours.collector, "--gateway", CABLE)
+    assert done.returncode != 0 and not (folder / "at home").exists(), "this host's own roster was not heeded"
     done = command("mirror", folder / "all", "--key", ours.collector, "--gateway", CABLE,
                    *["--authority", listed["authority"]] * CONTROL)
     say(done.returncode, done.stdout, done.stderr)

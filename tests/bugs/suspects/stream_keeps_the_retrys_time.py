@@ -13,7 +13,7 @@ from rig.hosts import CONTROL, Site, events, say, timeline
 SENSOR = 7
 
 
-def case(folder: Path) -> None:
+def case(folder: Path, reads_early: bool = False) -> None:
     mine = Site(folder, 8, reach=7, gateways=[0], voters=range(4))
     archive = mine.archives[0]
     mine.cut([SENSOR], range(5))
@@ -27,13 +27,14 @@ def case(folder: Path) -> None:
     mine.settle()
     again, = mine.stamp(SENSOR, "shot", keyed=True)
     until(lambda: time.sleep(1) or events(archive), "the upload")
+    early = events(archive)
     say("before the holders are back:", [(row["id"], row["caution"]) for row in timeline(archive)])
     if not CONTROL:
         mine.start(5, 6)
     within(150, lambda: time.sleep(2) or timeline(archive)[0]["id"] == first.id)
     say("first:", first.id, "retry:", again.id, "timeline:", [row["id"] for row in timeline(archive)],
         "--news:", [(line["kind"], line["id"]) for line in events(archive, "--news")])
-    line, = events(archive)
+    line, = early if reads_early else events(archive)
     assert first.answer.interval
     late = (int(line["earliest_ns"]) - first.answer.interval.latest_ns) / 1e9
     require(late <= 0 or line["caution"], f"`events` has the shot {late:.1f} s late, with no caution")
