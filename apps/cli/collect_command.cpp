@@ -118,7 +118,7 @@ bool is_backup_or_restored(const Archive& ours, const Archive& other) try {
            (kind == "archive" && line.name == fs::canonical(other.path())) ||
            (line.name.starts_with(mirror::kGatewaySource) && !other.is_a_gateways());
   };
-  return was_filled_from(other, ours) ||
+  return is_backup_of(other, ours) ||
          (!ours.is_a_gateways() && std::ranges::all_of(ours.sources(), is_through_other));
 } catch (const BadInput&) {
   return false;
@@ -197,11 +197,10 @@ class Collection {
   };
 
   /// That is collected to mend this archive, so all damage must be known.
-  [[nodiscard]] bool is_a_backup(const fs::path& source) const {
-    return std::ranges::any_of(archive_.snapshot()->segments, [&](const auto& each) {
-      std::error_code unreadable;
-      return fs::exists(source / kSegmentsFolder / each->file(archive::kListEnding).filename(), unreadable);
-    });
+  [[nodiscard]] bool is_a_backup(const fs::path& source) const try {
+    return is_archive(source) && is_backup_of(Archive(source, archive_.roster()), archive_);
+  } catch (const std::runtime_error&) {
+    return false;
   }
 
   [[nodiscard]] std::uint64_t unsent() const {
@@ -317,7 +316,10 @@ class Collection {
   }
 
   void take_seals(const Archive& other, bool same_history) {
-    const std::vector<std::string> theirs = roots_of(other);
+    std::vector<std::string> theirs = roots_of(other);
+    std::erase_if(theirs, [&](const std::string& root) {
+      return !other.excerpt() && !other.shows_seal(other.path() / kSealsFolder / root);
+    });
     const std::vector<std::string> ours = roots_of(archive_);
     const auto is_theirs = [&](const std::string& root) { return std::ranges::count(theirs, root) > 0; };
     if (same_history) {

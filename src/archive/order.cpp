@@ -107,4 +107,16 @@ std::vector<Arrival> OrderMender::arrivals_after(std::uint64_t count) const {
   return some;
 }
 
+void add_stamps(const Arrival& arrival, Places& places) {
+  if (const auto seq = arrival.place(); seq && arrival.is_entry() && arrival.log().stream == Stream::stamps)
+    places[arrival.log()].add({*seq, *seq + 1});
+}
+
+bool would_overtake(const Arrival& arrival, const Places& earlier) {
+  const LogId log = arrival.log();
+  const auto next = earlier.upper_bound(log);
+  return arrival.is_entry() && log.stream == Stream::stamps && next != earlier.end() &&
+         next->first.device == log.device;
+}
+
 }  // namespace meshtime::archive

@@ -33,4 +33,10 @@ class OrderMender {
   std::vector<Arrival> given_;
 };
 
+/// Adds its place, if it is an entry of stamps.
+void add_stamps(const Arrival& arrival, Places& places);
+/// A commit goes by keys. Whether it would put this entry of stamps before one of those, from another of its
+/// device's logs.
+bool would_overtake(const Arrival& arrival, const Places& earlier);
+
 }  // namespace meshtime::archive

@@ -358,15 +358,16 @@ Bytes Segment::remains(const Bytes& key) const try {
   return {};
 }
 
-void Segment::each_remaining(Table table, const std::function<void(const Row&)>& visit) const {
+bool Segment::each_remaining(Table table, const std::function<void(const Row&)>& visit) const {
   KeyRange rest = keys_under(table_key(table), kPageRows);
   std::optional<Database> left;
+  std::vector<Bytes> damaged;
   const auto next_rows = [&] {
     try {
-      std::vector<Bytes> damaged;
       return (left ? *left : left.emplace(file(kRetiredEnding), Database::Access::read)).read(rest, damaged);
     } catch (const DatabaseError& error) {
       if (!error.damage) throw;
+      damaged.push_back(rest.from);
       return std::vector<Row>();
     }
   };
@@ -374,6 +375,7 @@ void Segment::each_remaining(Table table, const std::function<void(const Row&)>&
     rest.from = key_after(rows.back().key);
     std::ranges::for_each(rows, visit);
   }
+  return damaged.empty();
 }
 
 fs::path Segment::shelf() const { return as_text(remains(table_key(kShelfTable))); }

@@ -124,8 +124,8 @@ class Segment {
 
   /// A row of the file that it has left on retiring. Empty if it is damaged or missing.
   [[nodiscard]] Bytes remains(const Bytes& key) const;
-  /// Those of one table, as far as they are sound.
-  void each_remaining(Table table, const std::function<void(const Row&)>& visit) const;
+  /// Those of one table, as far as they are sound. False unless all are.
+  [[nodiscard]] bool each_remaining(Table table, const std::function<void(const Row&)>& visit) const;
   /// Where it was retired to. Empty if that is not known.
   [[nodiscard]] std::filesystem::path shelf() const;
   /// A retired one as it can be read there. It is still retired if it is not there.

@@ -215,7 +215,8 @@ void Archive::show(const std::function<archive::SnapshotPtr()>& take) const {
   const std::lock_guard lock(shown_->mutex);
   shown_->seals.merge(seals);
   shown_->seals_mark = seals_mark;
-  shown_->knows_seals = shown_->knows_seals && !unlisted;
+  shown_->knows_seals =
+      shown_->knows_seals && (!unlisted || unlisted == std::errc::no_such_file_or_directory);
   shown_->sources = std::move(sources);
   shown_->snapshot = std::move(snapshot);
 }

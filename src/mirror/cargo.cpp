@@ -1,5 +1,6 @@
 #include "mirror/cargo.h"
 
+#include "archive/order.h"
 #include "common/base/text.h"
 #include "inquiry/intake/intake.h"
 #include "inquiry/intake/remains.h"
@@ -63,7 +64,11 @@ Haul load(const inquiry::Archive& archive, archive::Cursor after, bool with_trie
       fill_with_tries(*now, arrivals.empty() ? now->cursor().count : arrivals[0].cursor.count - 1, haul);
   arrivals.resize(is_full ? 0 : std::min(arrivals.size(), kMostArrivals));
   std::map<DeviceId, std::set<std::string>> keys;
+  archive::Places stamps;
   for (const archive::Arrival& arrival : arrivals) {
+    // So that an archive which is filled again gives each event under the same try.
+    if (archive::would_overtake(arrival, stamps)) break;
+    archive::add_stamps(arrival, stamps);
     haul.skips = std::exchange(haul.cursor, arrival.cursor).count + 1 != arrival.cursor.count || haul.skips;
     std::set<std::string>& own = keys[arrival.log().device];
     if (arrival.place()) own.emplace(as_text(arrival.key));

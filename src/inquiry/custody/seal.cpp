@@ -199,6 +199,8 @@ std::vector<Seal> seals_of(const Archive& archive) {
 
 void copy_seals(const Archive& from, const Archive& to, bool all) {
   for (const Seal& seal : seals_of(from)) {
+    // A later one covers records that were not read.
+    if (!from.shows_seal(seal.folder)) continue;
     const fs::path folder = to.folder() / kSealsFolder / seal.folder.filename();
     if (fs::exists(folder)) mend_seal(seal_in(to, folder), seal);
     if (fs::exists(folder) || !all) continue;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "archive/holdings.h"
+#include "archive/order.h"
 #include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -28,14 +29,14 @@ class Progress {
         file_(ours.path() / kTakenFolder / to_hex(sha256(bytes_of(fs::canonical(other.path()).string())))) {}
 
   /// Absent if all of it must be read.
-  [[nodiscard]] std::optional<archive::Places> news() const try {
+  [[nodiscard]] std::optional<archive::Cursor> taken_to() const try {
     const std::vector<std::string> lines = split_text(as_text(map_file(file_, 4096).bytes), '\n');
     const auto cursor = [&](std::size_t line) { return archive::parse_cursor(lines.at(line)).value(); };
     const archive::SnapshotPtr ours = ours_.snapshot();
     if (lines.at(0) != theirs_->edition() || lines.at(2) != ours->edition() || !ours->knows(cursor(3)) ||
-        theirs_->retired().end() > cursor(1).count)
+        theirs_->retired().end() > cursor(1).count || !theirs_->knows(cursor(1)))
       return std::nullopt;
-    return theirs_->touched_since(cursor(1));
+    return cursor(1);
   } catch (const std::exception&) {
     return std::nullopt;
   }
@@ -54,6 +55,26 @@ class Progress {
   fs::path file_;
 };
 
+/// A device's entries of stamps, parted wherever one commit would change their order, less the last part. The
+/// try that arrived first is an event's in the stream, so it must come first in a backup too.
+using Turns = std::map<DeviceId, std::vector<archive::Places>>;
+
+Turns turns_of(const archive::Snapshot& files, const archive::Cursor& after) try {
+  Turns turns;
+  std::map<DeviceId, archive::Places> open;
+  for (auto some = files.arrivals_after(after); !some.empty();
+       some = files.arrivals_after(some.back().cursor)) {
+    for (const archive::Arrival& each : some) {
+      archive::Places& turn = open[each.log().device];
+      if (archive::would_overtake(each, turn)) turns[each.log().device].push_back(std::exchange(turn, {}));
+      archive::add_stamps(each, turn);
+    }
+  }
+  return turns;
+} catch (const std::runtime_error&) {
+  return {};  // Its order is damaged, which costs no record.
+}
+
 // Each of these returns what was wrong, if anything was.
 
 /// Takes every sound line, and where the list is damaged those that its seals have kept.
@@ -70,10 +91,11 @@ std::string take_list(const Archive& other, std::vector<Provenance>& lines) {
   return "its list of sources is damaged";
 }
 
-std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
-                        const archive::Places* only) try {
+std::string take_volume(Intake& intake, const Archive& other, DeviceId device, const archive::Places* only,
+                        const Turns& turns) try {
   Volume volume = other.volume(device, StoreReader::Check::whole);
-  intake.merge(volume, device, other.path(), only);
+  intake.merge(volume, device, other.path(), only,
+               turns.contains(device) ? turns.at(device) : Turns::mapped_type());
   std::string problem =
       other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
   for (const auto& [log, listed] : volume.listed()) {
@@ -155,10 +177,19 @@ std::string hold_against_seals(const Archive& other, std::size_t threads, std::o
 
 }  // namespace
 
-bool was_filled_from(const Archive& backup, const Archive& source) try {
-  return std::ranges::any_of(backup.sources(), [path = fs::canonical(source.path())](const Provenance& line) {
-    return line.kind == "archive" && line.name == path;
-  });
+bool is_backup_of(const Archive& backup, const Archive& original) try {
+  const auto is_copied = [&](const auto& segment) {
+    std::error_code unreadable;
+    return fs::exists(backup.path() / kSegmentsFolder / segment->file(archive::kListEnding).filename(),
+                      unreadable);
+  };
+  if (std::ranges::any_of(original.snapshot()->segments, is_copied)) return true;
+  // After a restore, each lists the other.
+  const std::array<std::string, 2> paths{fs::canonical(original.path()), fs::canonical(backup.path())};
+  for (const Provenance& line : backup.sources()) {
+    if (line.kind == "archive" && std::ranges::count(paths, line.name) > 0) return line.name == paths[0];
+  }
+  return false;
 } catch (const BadInput&) {
   return false;
 }
@@ -169,9 +200,11 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   const Progress progress(intake.archive(), other);
   // A restore must also bring back what was retired since the last, as the shelf may be lost.
   const bool restores =
-      !intake.archive().snapshot()->retired().empty() && was_filled_from(other, intake.archive());
-  const std::optional<archive::Places> news = other.is_large() && !restores ? progress.news() : std::nullopt;
+      !intake.archive().snapshot()->retired().empty() && is_backup_of(other, intake.archive());
+  const auto after = other.is_large() && !restores ? progress.taken_to() : std::nullopt;
+  const auto news = after ? std::optional(other.snapshot()->touched_since(*after)) : std::nullopt;
   if (!news) other.check_files(threads);
+  const Turns turns = turns_of(*other.snapshot(), after.value_or(archive::Cursor{}));
   std::vector<DeviceId> devices = other.devices();
   std::erase_if(devices, [&](DeviceId each) {
     return news && news->lower_bound({each}) == news->lower_bound({each + 1});
@@ -180,7 +213,7 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   problems.push_back(take_list(other, lines));
   std::ranges::move(lines_of_reach(other), std::back_inserter(lines));
   run_jobs(threads, devices.size(), [&](std::size_t job) {
-    if (const std::string problem = take_volume(intake, other, devices[job], news ? &*news : nullptr);
+    if (const std::string problem = take_volume(intake, other, devices[job], news ? &*news : nullptr, turns);
         !problem.empty())
       problems[job] = fmt::format("device {}: {}", devices[job], problem);
   });

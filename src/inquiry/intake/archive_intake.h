@@ -6,8 +6,8 @@
 
 namespace meshtime::inquiry {
 
-/// By its list of sources, which names the other by its path.
-bool was_filled_from(const Archive& backup, const Archive& source);
+/// Whether it began as a copy of that folder, or by collecting it.
+bool is_backup_of(const Archive& backup, const Archive& original);
 
 /// Returns lines for the list of sources: its own sources, and then itself, with the first thing that was not
 /// read in full. Damage in one part of it costs no other part. Throws std::runtime_error only if its volumes

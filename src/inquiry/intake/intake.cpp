@@ -102,8 +102,9 @@ class Intake::Merge {
 
   [[nodiscard]] bool has_refused() const { return has_refused_; }
 
- private:
-  void take(const LogId& log, const RangeSet& places) {
+  /// With their receipts, and none twice.
+  void take_entries(const LogId& log, const RangeSet& wanted) {
+    const RangeSet places = wanted - std::exchange(done_[log], done_[log] | wanted);
     volume_ = std::make_unique<Volume>(intake_.archive_.snapshot(), log.device);
     const auto take_some = [&](const LogSpan& block) {
       for (const Seq seq : take_block(block)) {
@@ -114,6 +115,11 @@ class Intake::Merge {
       intake_.put(std::exchange(items_, {}));
     };
     for (const auto& [first, end] : places.ranges()) source_.blocks(LogSpan{log, first, end}, take_some);
+  }
+
+ private:
+  void take(const LogId& log, const RangeSet& places) {
+    take_entries(log, places);
     if (places.empty()) return;
     for (const Checkpoint& checkpoint : checkpoints_of(source_, log, places.first())) {
       // Its issuer may sign it again with a new key, and a seal may cover either.
@@ -206,6 +212,7 @@ class Intake::Merge {
   IntakeCounts& counts_;
   std::unique_ptr<Volume> volume_;  ///< The archive's, of the log in hand.
   archive::Items items_;
+  archive::Places done_;
   std::vector<LogSpan> taken_;
   std::vector<LogSpan> safe_;
   bool has_refused_ = false;
@@ -245,8 +252,13 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
   return merge.finish();
 }
 
-void Intake::merge(Rows& volume, DeviceId device, const std::string& name, const archive::Places* only) {
+void Intake::merge(Rows& volume, DeviceId device, const std::string& name, const archive::Places* only,
+                   std::span<const archive::Places> turns) {
   Merge merge(*this, volume, name);
+  for (const archive::Places& turn : archive_.roster()->entry(device) ? turns : turns.first(0)) {
+    for (const auto& [log, places] : turn) merge.take_entries(log, places);
+    commit();
+  }
   archive::Places news;
   if (only != nullptr) news.insert(only->lower_bound({device}), only->lower_bound({device + 1}));
   merge.take(only != nullptr ? news : everything_in(volume));

@@ -287,13 +287,14 @@ MeshTime end_of_retired(const archive::Snapshot& files) {
   return end;
 }
 
-void each_retired_try(const Segment& retired, const TryVisitor& visit) {
-  retired.each_remaining(kTriesTable, [&](const Row& row) { read_tries(row.value, visit); });
+bool each_retired_try(const Segment& retired, const TryVisitor& visit) {
+  return retired.each_remaining(kTriesTable, [&](const Row& row) { read_tries(row.value, visit); }) &&
+         times_of(retired).last_stamp;
 }
 
 Bytes retired_tries(const Segment& retired) {
   Writer out;
-  retired.each_remaining(kTriesTable, [&](const Row& row) { out.raw(row.value); });
+  each_retired_try(retired, [&](DeviceId issuer, const KeyedStamp& each) { write_try(out, issuer, each); });
   return out.take();
 }
 

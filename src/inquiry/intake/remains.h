@@ -17,8 +17,8 @@ std::vector<Interval<MeshTime>> spans_of(const archive::Segment& retired);
 MeshTime end_of_retired(const archive::Snapshot& files);
 
 /// Its stamps that have retry keys, in their order of arrival, each with its `issuer_now` when it was
-/// retired.
-void each_retired_try(const archive::Segment& retired, const TryVisitor& visit);
+/// retired. False if it may have had more, as the file is damaged or of version 0.5.
+bool each_retired_try(const archive::Segment& retired, const TryVisitor& visit);
 /// The same, for `read_tries`.
 Bytes retired_tries(const archive::Segment& retired);
 

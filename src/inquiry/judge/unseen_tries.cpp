@@ -12,6 +12,13 @@
 namespace meshtime::inquiry {
 namespace {
 
+/// Clients repeat a request until it is answered, so retries are among a start's first stamps.
+constexpr Nanos kRetriesWithin = 3600 * kSecond;
+constexpr Seq kMostEarlyEntries = 65'536;
+constexpr const char* kMayBeARetry =
+    "its issuer had lost its disk, and an earlier try may be in a segment that is not attached, whose keys "
+    "are unknown";
+
 struct Try {
   Answer answer;
   bool has_capture = false;  ///< So its time is the event's, or it has none.
@@ -62,6 +69,58 @@ bool is_surely_later(const std::pair<const StampId, Try>& one, const std::pair<c
              .order == Order::after;
 }
 
+/// Those of a segment that is retired. False if it is not here and they are not all known.
+bool visit_tries_of(const Judge& judge, const archive::Segment& segment, const TryVisitor& visit) {
+  if (!segment.is_retired()) return segment.bytes() > 0;
+  const std::string memo = "whole tries of " + stamp_of_files({segment.file(archive::kRetiredEnding)});
+  const bool is_known = judge.catalogue() != nullptr && judge.catalogue()->file().recall(memo);
+  if (is_known && !visit) return true;
+  if (!each_retired_try(
+          segment, visit ? visit : [](DeviceId, const KeyedStamp&) {}))
+    return false;
+  if (!is_known && judge.catalogue() != nullptr) judge.catalogue()->file().remember(memo, true);
+  return true;
+}
+
+/// By its log's first entry: whether a start began on an empty disk, or one that lacked some of those places.
+bool had_forgotten(const Entry& first, const archive::Places& places) {
+  return first.follows.empty() || std::ranges::any_of(first.follows, [&](const Head& head) {
+           const auto known = places.find({first.log.device, head.boot});
+           return known != places.end() && known->second.end() > head.size;
+         });
+}
+
+/// Where the keys of some entries are unknown, any keyed stamp may be a retry if its issuer had just lost
+/// them.
+std::multimap<DeviceId, Finding> doubts_from_unlisted(const Archive& archive, archive::Places unlisted) {
+  std::erase_if(unlisted, [](const auto& each) { return each.first.stream != Stream::stamps; });
+  std::map<DeviceId, std::set<LogId>> logs;
+  for (const auto& [log, places] : unlisted) logs[log.device].insert(log);
+  std::multimap<DeviceId, Finding> findings;
+  for (const auto& [device, its] : logs) {
+    Volume volume = archive.volume(device);
+    for (const LogSpan& span : volume.logs(device)) {
+      if (span.log.stream != Stream::stamps || its.size() == its.count(span.log)) continue;
+      const auto first = volume.entry(span.log, 0);
+      if (!first || first->stamps.empty() || !had_forgotten(*first, unlisted)) continue;
+      const Counter began{std::clamp<Nanos>(first->stamps[0].answer.counter.ns, 0, kMaxCounter)};
+      bool is_early = true;
+      const auto take = [&](const Entry& entry) {
+        is_early =
+            is_early && (entry.stamps.empty() || entry.stamps[0].answer.counter < began + kRetriesWithin);
+        for (const auto& [event, id] : is_early ? keyed_stamps(entry) : std::vector<KeyedStamp>()) {
+          if (!capture_of(entry, id.index))
+            findings.emplace(id.log.device,
+                             Finding{id.log, id.seq, id.seq, id.index, FindingKind::disputed, kMayBeARetry});
+        }
+      };
+      for (Seq seq = 0; is_early && seq < std::min(span.end, kMostEarlyEntries); seq += kBlockPlaces)
+        volume.walk(LogSpan{span.log, seq, seq + kBlockPlaces}, {.on_entry = take});
+    }
+  }
+  return findings;
+}
+
 }  // namespace
 
 std::multimap<DeviceId, Finding> doubts_from_unseen_tries(const Judge& judge) {
@@ -89,12 +148,14 @@ std::multimap<DeviceId, Finding> doubts_from_unseen_tries(const Judge& judge) {
       if (!is_surely_later({rival.id, {}}, each)) doubt(each, rival.id, whereabouts);
     }
   };
+  archive::Places unlisted;
   for (const auto& segment : files->segments) {
-    if (segment->is_retired() && !events.empty()) each_retired_try(*segment, take_unseen);
+    if (!visit_tries_of(judge, *segment, events.empty() ? TryVisitor() : take_unseen))
+      segment->add_entries_to(unlisted);
   }
   whereabouts = "among the retired records that this archive lacks";
   if (!events.empty()) each_absent_try(judge.archive(), take_unseen);
-  std::multimap<DeviceId, Finding> findings;
+  std::multimap<DeviceId, Finding> findings = doubts_from_unlisted(judge.archive(), unlisted);
   for (const auto& [id, detail] : doubts)
     findings.emplace(id.log.device, Finding{id.log, id.seq, id.seq, id.index, FindingKind::disputed, detail});
   return findings;
