@@ -21,3 +21,7 @@ Room is judged as it will be once the sent ones are gone. An unsent alarm is nev
 ## Cost
 
 None.
+
+## What is left
+
+H701: stamps that fill half of a cut-off device still go, and reach `events` only once the collector's archive is collected. To keep them would fill the device, which then refuses new events, and those are lost for good. `tests/bugs/suspects/stamps_freed_for_room_miss_the_stream.py` shows it.
