@@ -65,7 +65,7 @@ def _summary(statements: list[list[str]]) -> tuple[bytes, int, int, int]:
     if len(statements) == 1:
         audience, earliest, latest, *_ = statements[0]
         digest = hashlib.sha256(b"F" + "\t".join(statements[0]).encode()).digest()
-        return digest, int(earliest), int(latest), {"device": 2, "mine": 4}[audience]
+        return digest, int(earliest), int(latest), {"device": 2, "mine": 4}[audience.split()[0]]
     half = 1 << (len(statements) - 1).bit_length() - 1
     left, right = _summary(statements[:half]), _summary(statements[half:])
     digest = hashlib.sha256(b"N" + SUMMARY.pack(*left) + SUMMARY.pack(*right)).digest()

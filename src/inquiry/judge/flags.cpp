@@ -302,16 +302,19 @@ std::optional<Charge> FlagBook::case_against(DeviceId accused, const Occasion& o
   const bool outweighed = !proven && std::ranges::all_of(spells, [&](const FlagSpell* spell) {
     return is_outweighed(*spell, accused, occasion);
   });
+  const bool unfounded = !proven && std::ranges::all_of(spells, &FlagSpell::is_one_of_many);
   const std::set<DeviceId> accusers = accusers_in(spells);
   std::set<std::string_view> verdicts;
   for (const FlagSpell* spell : spells) verdicts.insert(charge(spell->verdict));
   return Charge{
-      outweighed ? FindingKind::accused : FindingKind::flagged,
+      outweighed || unfounded ? FindingKind::accused : FindingKind::flagged,
       fmt::format("its device{} was accused of {}, then or within a minute, on the signed word of {}{}{}",
                   holders_of(accused, *roster_).size() > 1 ? ", or another that had its number," : "",
                   fmt::join(verdicts, " and "), describe_devices(*roster_, accusers),
                   accusers.size() == 1 ? " alone" : "",
-                  outweighed ? ", but another neighbour watched it and found no fault" : "")};
+                  outweighed  ? ", but another neighbour watched it and found no fault"
+                  : unfounded ? ", which accused more neighbours at once than can be faulty"
+                              : "")};
 }
 
 }  // namespace meshtime::inquiry

@@ -47,8 +47,10 @@ struct FlagSpell {
   When during;             ///< Until it was cleared, or the accuser's journal ends.
   std::set<BootId> heard;  ///< The starts of the accused to which its accuser had links at about that time.
   bool at_end = false;     ///< It lasts into the last minute of its accuser's journal.
+  /// Its accuser flagged so many within a minute that it must be the faulty one.
+  bool is_one_of_many = false;
 
-  auto kept() { return std::tie(accuser, verdict, began, during, heard, at_end); }
+  auto kept() { return std::tie(accuser, verdict, began, during, heard, at_end, is_one_of_many); }
 };
 
 struct Charge {

@@ -12,6 +12,8 @@ namespace {
 /// period, and drop the rest. A journal does not say which release wrote it.
 constexpr Nanos kFlagsAtOnce = 8;
 constexpr Nanos kFlagEvery = 300 * kSecond;
+/// No more are looked at, so that a liar cannot slow every audit.
+constexpr std::size_t kMostInAMinute = 64;
 
 }  // namespace
 
@@ -127,10 +129,35 @@ Counter JournalSpells::charge_ration(const Accusation& accusation) {
   return paid_at - kCredit;
 }
 
+/// A fault counts for a minute after it ends. So in any minute, a sound device can flag only the fixed
+/// neighbours that were faulty at its start, and as many again.
+std::set<std::size_t> JournalSpells::among_many() const {
+  const auto counts = [&](const Raised& each) {
+    const auto accused = roster_->entry(each.logged.accused);
+    return accused && !accused->vehicle && each.logged.spell.verdict == Verdict::bad_clock &&
+           each.logged.accused != each.logged.spell.accuser;
+  };
+  std::set<std::size_t> spells;
+  for (std::size_t first = 0; first < raised_.size(); ++first) {
+    std::set<DeviceId> accused;
+    std::set<std::size_t> minute;
+    for (std::size_t each = first; each < std::min(raised_.size(), first + kMostInAMinute); ++each) {
+      const Nanos later = raised_[each].from - raised_[first].from;
+      if (later < 0 || later >= kFlagDelay - kSecond) break;
+      if (counts(raised_[each])) accused.insert(raised_[*minute.insert(each).first].logged.accused);
+    }
+    if (std::ssize(accused) > std::ptrdiff_t{2} * std::max<int>(roster_->rules().tolerated_faults, 1))
+      spells.merge(minute);
+  }
+  return spells;
+}
+
 std::vector<LoggedSpell> JournalSpells::spells() const {
   std::vector<LoggedSpell> spells;
+  const std::set<std::size_t> many = among_many();
   for (const Raised& raised : raised_) {
     FlagSpell& spell = spells.emplace_back(raised.logged).spell;
+    spell.is_one_of_many = many.contains(spells.size() - 1);
     spell.at_end = raised.to.value_or(last_) + kFlagDelay >= last_;
     if (excerpted_) continue;
     const Interval<Counter> first{raised.from, raised.from};

@@ -16,7 +16,7 @@ struct LoggedSpell {
 class JournalSpells {
  public:
   explicit JournalSpells(const Archive& archive)
-      : excerpted_(archive.cut() != nullptr), verifier_(archive.roster()) {}
+      : excerpted_(archive.cut() != nullptr), roster_(archive.roster()), verifier_(roster_) {}
 
   /// Takes the journal's entries in order.
   void take(const Entry& entry);
@@ -49,9 +49,11 @@ class JournalSpells {
 
   void take(const Entry& entry, const LoggedAccusation& logged);
   void hear(const Member& neighbour);
+  [[nodiscard]] std::set<std::size_t> among_many() const;
   Counter charge_ration(const Accusation& accusation);
 
   bool excerpted_;
+  RosterPtr roster_;
   Verifier verifier_;
   Course course_;
   std::vector<Raised> raised_;

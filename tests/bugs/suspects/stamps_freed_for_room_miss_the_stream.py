@@ -24,7 +24,8 @@ def case(folder: Path) -> None:
     for device in mine.devices[1:]:
         filler = fill(device)
         os.truncate(filler, filler.stat().st_size - 1_500_000)
-    assert ask("collect", folder / "laptop", *mine.devices[1:], "--key", mine.collector, "--free", code=1)["freed_unsent"]
+    said = ask("collect", folder / "laptop", *mine.devices[1:], "--key", mine.collector, "--free", code=1)
+    assert said["freed_unsent"]
     mine.start(0)
     uploaded(mine, "later", 3)
     text("collect", folder / "all", mine.archives[0], folder / "laptop")
