@@ -75,6 +75,23 @@ Turns turns_of(const archive::Snapshot& files, const archive::Cursor& after) try
   return {};  // Its order is damaged, which costs no record.
 }
 
+struct Shelved {
+  archive::Places places;  ///< Of the retired segments, but for those whose copy is there and damaged.
+  bool has_damage = false;
+};
+
+/// A restore leaves those where they are, as the archive's disk may not hold them.
+Shelved shelved_by(const Archive& archive) {
+  Shelved shelved;
+  for (const archive::SnapshotPtr files = archive.snapshot(); const auto& segment : files->segments) {
+    if (!segment->is_retired()) continue;
+    const auto copy = segment->shelved();
+    copy->check();
+    copy->health().damaged ? void(shelved.has_damage = true) : segment->add_entries_to(shelved.places);
+  }
+  return shelved;
+}
+
 // Each of these returns what was wrong, if anything was.
 
 /// Takes every sound line, and where the list is damaged those that its seals have kept.
@@ -91,15 +108,14 @@ std::string take_list(const Archive& other, std::vector<Provenance>& lines) {
   return "its list of sources is damaged";
 }
 
-std::string take_volume(Intake& intake, const Archive& other, DeviceId device, const archive::Places* only,
-                        const Turns& turns) try {
+std::string take_volume(Intake& intake, const Archive& other, DeviceId device,
+                        const Intake::Merging& how) try {
   Volume volume = other.volume(device, StoreReader::Check::whole);
-  intake.merge(volume, device, other.path(), only,
-               turns.contains(device) ? turns.at(device) : Turns::mapped_type());
+  intake.merge(volume, device, other.path(), how);
   std::string problem =
       other.lost_volume(device) ? "its file in the archive is gone or empty" : volume.breakage();
   for (const auto& [log, listed] : volume.listed()) {
-    if (problem.empty() && only == nullptr && !listed.retired.empty()) {
+    if (problem.empty() && how.only == nullptr && !listed.retired.empty()) {
       archive::Holdings ours;
       ours.follow(intake.archive().snapshot());
       if (!(listed.retired - listed.held - ours.holding(log).held).empty()) problem = kLacksRetired;
@@ -198,10 +214,8 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   std::vector<Provenance> lines;
   Provenance itself = taken_now("archive", other.path());
   const Progress progress(intake.archive(), other);
-  // A restore must also bring back what was retired since the last, as the shelf may be lost.
-  const bool restores =
-      !intake.archive().snapshot()->retired().empty() && is_backup_of(other, intake.archive());
-  const auto after = other.is_large() && !restores ? progress.taken_to() : std::nullopt;
+  const Shelved shelved = is_backup_of(other, intake.archive()) ? shelved_by(intake.archive()) : Shelved();
+  const auto after = other.is_large() && !shelved.has_damage ? progress.taken_to() : std::nullopt;
   const auto news = after ? std::optional(other.snapshot()->touched_since(*after)) : std::nullopt;
   if (!news) other.check_files(threads);
   const Turns turns = turns_of(*other.snapshot(), after.value_or(archive::Cursor{}));
@@ -213,8 +227,10 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   problems.push_back(take_list(other, lines));
   std::ranges::move(lines_of_reach(other), std::back_inserter(lines));
   run_jobs(threads, devices.size(), [&](std::size_t job) {
-    if (const std::string problem = take_volume(intake, other, devices[job], news ? &*news : nullptr, turns);
-        !problem.empty())
+    Intake::Merging how{news ? &*news : nullptr};
+    add_places(how.but, shelved.places, devices[job]);
+    if (turns.contains(devices[job])) how.turns = turns.at(devices[job]);
+    if (const std::string problem = take_volume(intake, other, devices[job], how); !problem.empty())
       problems[job] = fmt::format("device {}: {}", devices[job], problem);
   });
   const archive::Items heads = lost_heads(other, intake.archive().roster());

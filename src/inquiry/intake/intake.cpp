@@ -102,6 +102,8 @@ class Intake::Merge {
 
   [[nodiscard]] bool has_refused() const { return has_refused_; }
 
+  void pass_over(const archive::Places& places) { done_ = passed_over_ = places; }
+
   /// With their receipts, and none twice.
   void take_entries(const LogId& log, const RangeSet& wanted) {
     const RangeSet places = wanted - std::exchange(done_[log], done_[log] | wanted);
@@ -122,6 +124,7 @@ class Intake::Merge {
     take_entries(log, places);
     if (places.empty()) return;
     for (const Checkpoint& checkpoint : checkpoints_of(source_, log, places.first())) {
+      if (checkpoint.size > 0 && passed_over_[log].contains(checkpoint.size - 1)) continue;
       // Its issuer may sign it again with a new key, and a seal may cover either.
       archive::Item item = archive::item_of(checkpoint);
       if (std::ranges::count(volume_->items(keys_under(item.key, 4)), item.value, &archive::Item::value) > 0)
@@ -212,6 +215,7 @@ class Intake::Merge {
   IntakeCounts& counts_;
   std::unique_ptr<Volume> volume_;  ///< The archive's, of the log in hand.
   archive::Items items_;
+  archive::Places passed_over_;
   archive::Places done_;
   std::vector<LogSpan> taken_;
   std::vector<LogSpan> safe_;
@@ -252,9 +256,10 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
   return merge.finish();
 }
 
-void Intake::merge(Rows& volume, DeviceId device, const std::string& name, const archive::Places* only,
-                   std::span<const archive::Places> turns) {
+void Intake::merge(Rows& volume, DeviceId device, const std::string& name, const Merging& how) {
+  const auto& [only, but, turns] = how;
   Merge merge(*this, volume, name);
+  merge.pass_over(but);
   for (const archive::Places& turn : archive_.roster()->entry(device) ? turns : turns.first(0)) {
     for (const auto& [log, places] : turn) merge.take_entries(log, places);
     commit();

@@ -42,11 +42,14 @@ class Intake {
   std::vector<LogSpan> take(Rows& source, const std::string& name);
   /// The device of this mine whose own disk the source is, if any.
   [[nodiscard]] std::optional<DeviceId> owner_of(Rows& source) const;
-  /// The same as `take` for a volume of another archive, or `only` some of it, with what that knows of damage
-  /// and of whose disks were read. It is durable only after `commit`. Each of the `turns` arrives before the
-  /// next, and before the rest.
-  void merge(Rows& volume, DeviceId device, const std::string& name, const archive::Places* only = nullptr,
-             std::span<const archive::Places> turns = {});
+  struct Merging {
+    const archive::Places* only = nullptr;
+    archive::Places but;                     ///< Nothing of these is taken.
+    std::span<const archive::Places> turns;  ///< Each arrives before the next, and before the rest.
+  };
+  /// The same as `take` for a volume of another archive, with what that knows of damage and of whose disks
+  /// were read. It is durable only after `commit`.
+  void merge(Rows& volume, DeviceId device, const std::string& name, const Merging& how);
   /// Takes the signed items of another archive's packs, and is durable on return. Returns why some were not
   /// taken, if any were not.
   std::string take_packs(std::vector<archive::Items> packs, const std::string& name);

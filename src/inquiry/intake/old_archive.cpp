@@ -78,7 +78,7 @@ void take_back_those_set_aside(const Archive& archive) {
     const auto device = parse_number<DeviceId>(name.substr(0, name.find('-')));
     if (!device || !fs::is_directory(folder) || !fs::exists(folder / kStoreFile)) continue;
     StoredRows rows(folder / kStoreFile, {}, StoreReader::Check::whole);
-    intake.merge(rows, *device, folder);
+    intake.merge(rows, *device, folder, {});
   }
   intake.commit();
 }
