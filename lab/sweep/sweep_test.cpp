@@ -31,17 +31,22 @@ bool has_a_slow_radio(const Trial& trial) {
   return describe_setup(Mine(parse_scenario(trial.toml(100), trial.layout_csv)), "sim").bit_rate < 1'000'000;
 }
 
+bool lacks_a_survey(const Trial& trial) {
+  return parse_scenario(trial.toml(100), trial.layout_csv).surveyed < 1;
+}
+
 /// Late stamps on a slow radio are an open bug, which may show in two trials, and one in ten. None may be
-/// `stuck`.
-void expect_to_pass(const std::vector<Trial>& trials) {
+/// `stuck`. They may show in `more` for lack of a survey.
+void expect_to_pass(const std::vector<Trial>& trials, std::size_t more = 0) {
   std::size_t late = 0;
   for (TrialResult& result : run_all(trials)) {
     late += std::erase_if(result.failures, [&](const std::string& failure) {
-      return failure.starts_with("not_clear") && has_a_slow_radio(result.trial);
+      return failure.starts_with("not_clear") &&
+             (has_a_slow_radio(result.trial) || (more > 0 && lacks_a_survey(result.trial)));
     });
     EXPECT_THAT(result.failures, testing::IsEmpty()) << name_of(result.trial);
   }
-  EXPECT_LE(late, 2 + trials.size() / 10);
+  EXPECT_LE(late, 2 + trials.size() / 10 + more);
 }
 
 std::vector<std::uint64_t> first_seeds(std::size_t count) {
@@ -95,6 +100,13 @@ TEST(Sweep, InstalledMinesKeepEveryPromiseAndMend) {
   expect_to_pass(trials);
 }
 
+// That far copies can go astray without a whole survey is an open bug. Two of these mines show it.
+TEST(Sweep, MinesWithAccidentsKeepEveryPromiseAndMend) {
+  std::vector<Trial> trials;
+  for (const std::uint64_t seed : first_seeds(12)) trials.push_back(draw_accident_trial(seed));
+  expect_to_pass(trials, 2);
+}
+
 TEST(Sweep, DISABLED_OpenSeedsMend) { expect_to_pass(open_trials()); }
 
 TEST(Sweep, OpenSeedsFailOnlyInTheirService) {
@@ -115,7 +127,7 @@ TEST(Sweep, DISABLED_NoStampIsLateOnAFastRadio) {
   assert_stamps_get_clear({5'500'773, 5'500'712, 4'102'259});
 }
 
-TEST(Sweep, DISABLED_AVehicleThatLostItsGroupFindsItAgain) { expect_to_pass({draw_trial(5'501'741, false)}); }
+TEST(Sweep, AVehicleThatLostItsGroupFindsItAgain) { expect_to_pass({draw_trial(5'501'741, false)}); }
 
 TEST(Sweep, TrialsThatOnceFailedPass) {
   std::vector<Trial> trials;
@@ -163,8 +175,8 @@ TEST(Sweep, ANewEraIsGivenOnlyWhereNothingElseKnowsTheTime) {
 
 TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
   std::set<std::string_view> kinds;
-  for (const std::uint64_t seed : first_seeds(300)) {
-    const Trial trial = draw_trial(seed, false);
+  for (const std::uint64_t seed : first_seeds(340)) {
+    const Trial trial = seed <= 300 ? draw_trial(seed, false) : draw_accident_trial(seed);
     const Scenario scenario = parse_scenario(trial.toml(100), trial.layout_csv);
     Mine mine(scenario);
     mine.plan(scenario.duration);
@@ -180,9 +192,7 @@ TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
       }
     }
   }
-  // Nobody in a trial asks the questions that it works against. tests/gateways/questions_test.cpp does.
-  EXPECT_TRUE(kinds.insert(name(Lie::meddle)).second);
-  EXPECT_EQ(kinds.size(), 17U + lie_names().size());
+  EXPECT_EQ(kinds.size(), 18U + lie_names().size());
 }
 
 }  // namespace
