@@ -88,6 +88,12 @@ Shelved shelved_by(const Archive& archive) {
     const auto copy = segment->shelved();
     copy->check();
     copy->health().damaged ? void(shelved.has_damage = true) : segment->add_entries_to(shelved.places);
+    // Their receipts may have come later, to a file that is now to be mended.
+    segment->each_run([&](const archive::Run& run) {
+      archive::thin_places(run, [&](const archive::ThinPlace& each) {
+        shelved.places[archive::log_in(run.first_key)].remove({each.seq, each.seq + 1});
+      });
+    });
   }
   return shelved;
 }

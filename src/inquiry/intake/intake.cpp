@@ -124,7 +124,10 @@ class Intake::Merge {
     take_entries(log, places);
     if (places.empty()) return;
     for (const Checkpoint& checkpoint : checkpoints_of(source_, log, places.first())) {
-      if (checkpoint.size > 0 && passed_over_[log].contains(checkpoint.size - 1)) continue;
+      // One that ends a run of those may have come after them.
+      if (checkpoint.size > 0 &&
+          (RangeSet(checkpoint.size - 1, checkpoint.size + 1) - passed_over_[log]).empty())
+        continue;
       // Its issuer may sign it again with a new key, and a seal may cover either.
       archive::Item item = archive::item_of(checkpoint);
       if (std::ranges::count(volume_->items(keys_under(item.key, 4)), item.value, &archive::Item::value) > 0)

@@ -90,6 +90,19 @@ bool had_forgotten(const Entry& first, const archive::Places& places) {
          });
 }
 
+/// Whether any other of those logs may have entries from before this one, by the `retired` ones' signed
+/// times.
+bool may_follow(const Entry& first, const std::set<LogId>& logs, const std::vector<Finding>& retired) {
+  const auto began = dated_span(first, false);
+  return std::ranges::any_of(logs, [&](const LogId& log) {
+    const auto may_precede = [&](const Finding& each) {
+      return each.log == log && (!began || each.when.earliest <= began->latest);
+    };
+    return log != first.log && (std::ranges::count(retired, log, &Finding::log) == 0 ||
+                                std::ranges::any_of(retired, may_precede));
+  });
+}
+
 /// Where the keys of some entries are unknown, any keyed stamp may be a retry if its issuer had just lost
 /// them.
 std::multimap<DeviceId, Finding> doubts_from_unlisted(const Archive& archive, archive::Places unlisted) {
@@ -103,6 +116,7 @@ std::multimap<DeviceId, Finding> doubts_from_unlisted(const Archive& archive, ar
       if (span.log.stream != Stream::stamps || its.size() == its.count(span.log)) continue;
       const auto first = volume.entry(span.log, 0);
       if (!first || first->stamps.empty() || !had_forgotten(*first, unlisted)) continue;
+      if (!may_follow(*first, its, findings_on_retired(archive, volume, device))) continue;
       const Counter began{std::clamp<Nanos>(first->stamps[0].answer.counter.ns, 0, kMaxCounter)};
       bool is_early = true;
       const auto take = [&](const Entry& entry) {
