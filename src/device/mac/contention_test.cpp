@@ -81,15 +81,36 @@ TEST(Contention, RecordsLeaveTheAirToAMineThatSeeksItsTimeButDoNotStop) {
 
 TEST(Contention, OnFewChannelsWholeTrainsOfRecordsLeaveACrowdsAirToItsStamps) {
   constexpr Nanos kTrain = 12 * kExchange;
-  for (const std::int64_t channels : {4, 5, 6}) {
+  for (const std::int64_t channels : {4, 5, 6, 7}) {
     for (const DeviceId neighbours : {14U, 24U, 30U}) {
       Neighbourhood crowd(channels, neighbours, Demand::stamps);
       crowd.context.crowd = neighbours;
       crowd.contention.charge(Share::records, crowd.now, kTrain);
       const Nanos rest = crowd.contention.earliest(Share::records) - crowd.now;
-      EXPECT_LT((neighbours + 1) * kTrain, rest / 10) << channels << " " << neighbours;
+      // With seven, messages have four channels to themselves, and the tenth is of each.
+      EXPECT_LT((neighbours + 1) * kTrain, rest / 10 * (channels == 7 ? 4 : 1))
+          << channels << " " << neighbours;
       EXPECT_LT(rest, 30 * kSecond);
       EXPECT_GT((neighbours + 1) * crowd.air_taken(Share::stamps), 0.6);
+    }
+  }
+}
+
+TEST(Contention, AllBelowStampsStandsBackOnlyWhileAMissingLeaseWaitsForAir) {
+  for (const std::int64_t channels : {4, 7, 8, 16}) {
+    for (const Share share : {Share::health, Share::notices, Share::records}) {
+      Neighbourhood tunnel(channels, 8, Demand::none);
+      const auto parts_after_a_while = [&](Demand own) {
+        for (int round = 0; round < 5; ++round) tunnel.contention.review(tunnel.table, tunnel.now, own);
+        return tunnel.contention.parts(share);
+      };
+      tunnel.hear(1, Demand::time);
+      const double usual = parts_after_a_while(Demand::time);
+      tunnel.context.seeks_time = true;
+      EXPECT_GT(parts_after_a_while(Demand::time), 10 * usual);
+      EXPECT_EQ(parts_after_a_while(Demand::none), usual) << "one neighbour may be a liar";
+      tunnel.hear(2, Demand::time);
+      EXPECT_GT(parts_after_a_while(Demand::none), 10 * usual);
     }
   }
 }
