@@ -14,7 +14,7 @@ Any one neighbour's flag counted.
 
 A lone accuser does not stop a GO if more devices than may lie have flagged it. A liar that keeps good time can still stop a blast beside it. Ignoring every lone flag would instead clear a faulty device that only one neighbour can check.
 
-Its word could still reach a gateway before theirs. It made its accusations after it had found its own fault, so a device on probation now makes none. In 12 simulated runs that took them from 25 to 0. Still open, as T760: in another layout it flagged a neighbour 4 s after its probation, for no known cause.
+Its word could still reach a gateway before theirs. It made its accusations after it had found its own fault, so a device on probation now makes none. In 12 simulated runs that took them from 27 to 0. Still open, as T760: in another layout it flagged a neighbour 4 s after its probation, for no known cause.
 
 ## Test
 
