@@ -6,6 +6,7 @@
 
 #include "archive/proof.h"
 #include "common/base/error.h"
+#include "inquiry/intake/absent.h"
 #include "inquiry/trace/trail_book.h"
 #include "verify/verify.h"
 
@@ -101,8 +102,11 @@ class Intake::Merge {
 
   [[nodiscard]] bool has_refused() const { return has_refused_; }
 
- private:
-  void take(const LogId& log, const RangeSet& places) {
+  void pass_over(const archive::Places& places) { done_ = passed_over_ = places; }
+
+  /// With their receipts, and none twice.
+  void take_entries(const LogId& log, const RangeSet& wanted) {
+    const RangeSet places = wanted - std::exchange(done_[log], done_[log] | wanted);
     volume_ = std::make_unique<Volume>(intake_.archive_.snapshot(), log.device);
     const auto take_some = [&](const LogSpan& block) {
       for (const Seq seq : take_block(block)) {
@@ -113,8 +117,17 @@ class Intake::Merge {
       intake_.put(std::exchange(items_, {}));
     };
     for (const auto& [first, end] : places.ranges()) source_.blocks(LogSpan{log, first, end}, take_some);
+  }
+
+ private:
+  void take(const LogId& log, const RangeSet& places) {
+    take_entries(log, places);
     if (places.empty()) return;
     for (const Checkpoint& checkpoint : checkpoints_of(source_, log, places.first())) {
+      // One that ends a run of those may have come after them.
+      if (checkpoint.size > 0 &&
+          (RangeSet(checkpoint.size - 1, checkpoint.size + 1) - passed_over_[log]).empty())
+        continue;
       // Its issuer may sign it again with a new key, and a seal may cover either.
       archive::Item item = archive::item_of(checkpoint);
       if (std::ranges::count(volume_->items(keys_under(item.key, 4)), item.value, &archive::Item::value) > 0)
@@ -205,6 +218,8 @@ class Intake::Merge {
   IntakeCounts& counts_;
   std::unique_ptr<Volume> volume_;  ///< The archive's, of the log in hand.
   archive::Items items_;
+  archive::Places passed_over_;
+  archive::Places done_;
   std::vector<LogSpan> taken_;
   std::vector<LogSpan> safe_;
   bool has_refused_ = false;
@@ -244,15 +259,27 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
   return merge.finish();
 }
 
-void Intake::merge(Rows& volume, DeviceId device, const std::string& name, const archive::Places* only) {
+void Intake::merge(Rows& volume, DeviceId device, const std::string& name, const Merging& how) {
+  const auto& [only, but, turns] = how;
   Merge merge(*this, volume, name);
-  merge.take(only != nullptr ? archive::Places(only->lower_bound({device}), only->lower_bound({device + 1}))
-                             : everything_in(volume));
+  merge.pass_over(but);
+  for (const archive::Places& turn : archive_.roster()->entry(device) ? turns : turns.first(0)) {
+    for (const auto& [log, places] : turn) merge.take_entries(log, places);
+    commit();
+  }
+  archive::Places news;
+  if (only != nullptr) news.insert(only->lower_bound({device}), only->lower_bound({device + 1}));
+  merge.take(only != nullptr ? news : everything_in(volume));
   merge.finish();
   if (!archive_.roster()->entry(device)) return;
   archive::Items items;
-  for (const Table table : {kDamageTable, kOwnDiskTable})
-    volume.scan(device_key(table, device), [&](const Row& row) { add_row(items, row); });
+  const auto take_row = [&](const Row& row) { add_row(items, row); };
+  for (const Table table : {kDamageTable, kOwnDiskTable, kAbsentTable})
+    volume.scan(device_key(table, device), take_row);
+  if (only == nullptr) volume.scan(device_key(kAbsentTriesTable, device), take_row);
+  for (const auto& [log, places] : news) {
+    volume.scan(absent_try_keys(log, places), take_row);
+  }
   put(std::move(items));
 }
 
