@@ -137,7 +137,7 @@ bool Surroundings::is_off_the_survey(DeviceId other) const {
     return !context_.is_vehicle(device) && !context_.roster().links(device).empty();
   };
   const auto placed = std::ranges::find_if(known_, is_placed, &Known::device);
-  if (placed == known_.end()) return false;
+  if (placed == known_.end()) return contains(strays_, other);
   const DeviceId self = context_.self();
   const DeviceId anchor = is_placed(self) ? self : placed->device;
   const Path links = context_.roster().links(anchor);
