@@ -87,11 +87,14 @@ class Audit:
         return verdict + ". The times of some stamps are IN DOUBT" * any(kind in DOUBTS for kind in kinds)
 
     def _count_unread_gateways(self) -> int:
-        return sum(each.kind == "missing gateway" for each in self.findings)
+        """A failed reading has a time only where a gateway has retired what the archive lacks."""
+        return sum(each.kind == "missing gateway" or each.kind == "unread" and each.when != ALL_TIME
+                   for each in self.findings)
 
     def _reading(self) -> dict[str, str]:
         gateways = len(self._gateways)
-        read = f"{gateways - self._count_unread_gateways()} of {_counted(gateways, 'gateway')}; " * bool(gateways)
+        unread = min(gateways, self._count_unread_gateways())
+        read = f"{gateways - unread} of {_counted(gateways, 'gateway')}; " * bool(gateways)
         logs = ("each log up to its last signed head" if self._excerpt.manifest.version > 2
                 else "its root is of an early release, so any log may have gone on unseen")
         return {"Read": read + logs} if self._version > 3 else {}

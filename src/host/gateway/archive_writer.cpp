@@ -193,6 +193,7 @@ void ArchiveWriter::work(DeviceId self) {
   std::optional<std::string> told;
   MeshTime noted;
   std::unique_lock lock(mutex_);
+  const RosterPtr first_roster = roster_;
   while (!stopping_) {
     progress_ = host_now();
     // While the archive fails, the batches in hand are tried again by themselves, to learn when it is back.
@@ -203,7 +204,7 @@ void ArchiveWriter::work(DeviceId self) {
     try {
       if (!archive_) open(roster, self, source);
       write(batches, roster);
-      if (const MeshTime time = time_; std::exchange(noted, time) != time)
+      if (const MeshTime time = time_; std::exchange(noted, time) != time && !inquiry::was_replaced_since(*first_roster, *roster, self))
         inquiry::note_reached(archive_->archive(), self, time);
       problem = archive_->trouble();
     } catch (const std::runtime_error& error) {

@@ -137,7 +137,7 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
     const Nanos time = until->second;
     const MeshTime left = end_of_service(gateway, *archive.roster());
     if (time >= owed[until->first] &&
-        (!stamping || time >= std::min(stamping->latest.ns - kOldestNote, left.ns))) {
+        (!stamping || time >= std::min(stamping->latest, left).ns - kOldestNote)) {
       find_replaced_units(gateway, reaches[until->first], *archive.roster(), findings);
       continue;
     }
@@ -189,13 +189,12 @@ void list_replaced_units(const Archive& archive, const std::map<DeviceId, MeshTi
   }
 }
 
-/// A gateway notes nothing once it is ended. If its own archive has that update, and went on until then, it
+/// A gateway notes nothing once it is replaced. If its own archive has that update, and went on until then, it
 /// has all that the gateway took.
 MeshTime to_its_end(const Archive& archive, DeviceId gateway, MeshTime time) try {
   if (!exists(archive.path() / kGatewayFile)) return time;
   const RosterPtr own = load_roster(archive.path() / kRosterFile);
-  std::vector<MeshTime> ends = replacements_of(gateway, *own);
-  ends.push_back(end_of_service(gateway, *own));
+  const std::vector<MeshTime> ends = replacements_of(gateway, *own);
   const auto end =
       std::ranges::find_if(ends, [&](MeshTime each) { return each > time && each - time <= kOldestNote; });
   return end == ends.end() ? time : *end;
@@ -218,6 +217,12 @@ std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime
 }
 
 }  // namespace
+
+bool was_replaced_since(const Roster& then, const Roster& now, DeviceId gateway) {
+  const std::vector<MeshTime> times = replacements_of(gateway, now);
+  const std::vector<KeyTerm> keys = then.keys(gateway);
+  return !times.empty() && !keys.empty() && keys[0].began < TrueTime{times[0].ns};
+}
 
 void note_reached(const Archive& archive, DeviceId gateway, MeshTime now) try {
   if (is_before_its_unit(now, gateway, *archive.roster())) return;

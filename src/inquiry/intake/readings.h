@@ -10,6 +10,8 @@ std::vector<DeviceId> gateways_of(const Roster& roster);
 /// Whether any was a gateway's archive or a running device, to which entries come in any order.
 bool is_of_a_running_mine(const std::vector<Provenance>& sources);
 
+/// A unit that began under the first roster must then note no more, as that would stand for the new one.
+bool was_replaced_since(const Roster& then, const Roster& now, DeviceId gateway);
 /// A gateway notes in its archive that it is still adding to it, so that an old copy can be told from a quiet
 /// one.
 void note_reached(const Archive& archive, DeviceId gateway, MeshTime now);
