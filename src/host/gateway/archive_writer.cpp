@@ -204,7 +204,8 @@ void ArchiveWriter::work(DeviceId self) {
     try {
       if (!archive_) open(roster, self, source);
       write(batches, roster);
-      if (const MeshTime time = time_; std::exchange(noted, time) != time && !inquiry::was_replaced_since(*first_roster, *roster, self))
+      if (const MeshTime time = time_;
+          std::exchange(noted, time) != time && !inquiry::was_replaced_since(*first_roster, *roster, self))
         inquiry::note_reached(archive_->archive(), self, time);
       problem = archive_->trouble();
     } catch (const std::runtime_error& error) {

@@ -197,7 +197,8 @@ class Cutter {
 bool is_same_kind(const Manifest& manifest, FindingKind sealed, FindingKind found) {
   using enum FindingKind;
   const bool refutes = sealed == rewritten || sealed == postdated || sealed == contradicted;
-  return sealed == found || (found == accused && sealed == flagged) || (manifest.version < 3 && found == disputed && refutes);
+  return sealed == found || (found == accused && sealed == flagged) ||
+         (manifest.version < 3 && found == disputed && refutes);
 }
 
 /// Whether a manifest tells of all that the finding does, in whatever words.

@@ -189,8 +189,8 @@ void list_replaced_units(const Archive& archive, const std::map<DeviceId, MeshTi
   }
 }
 
-/// A gateway notes nothing once it is replaced. If its own archive has that update, and went on until then, it
-/// has all that the gateway took.
+/// A gateway notes nothing once it is replaced. If its own archive has that update, and went on until then,
+/// it has all that the gateway took.
 MeshTime to_its_end(const Archive& archive, DeviceId gateway, MeshTime time) try {
   if (!exists(archive.path() / kGatewayFile)) return time;
   const RosterPtr own = load_roster(archive.path() / kRosterFile);

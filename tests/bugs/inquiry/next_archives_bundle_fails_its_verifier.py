@@ -1,6 +1,6 @@
 """A gateway is relieved, and the operator begins the next archive as docs/archive.md says. An inquiry gets a bundle.
 
-Right: both verifiers pass it. With CONTROL=1 the first archive goes on.
+Right: both verifiers pass it, as incomplete. With CONTROL=1 the first archive goes on.
 """
 
 from pathlib import Path
@@ -25,4 +25,5 @@ def case(folder: Path) -> None:
     until(lambda: mirror_once(mine, archive) and "roof fall" in archived(archive), "the mirror")
     print(text("bundle", archive, "--out", folder / "bundle"), text("audit", folder / "bundle"))
     said = second_verifier(folder / "bundle")
-    require(said == "VERIFIED", f"`bundle` and `audit` exit 0, but the second verifier says: {said}")
+    require(said.startswith("VERIFIED" if CONTROL else "VERIFIED, BUT INCOMPLETE"),
+            f"`bundle` and `audit` exit 0, but the second verifier says: {said}")
