@@ -3,8 +3,8 @@
 import re
 import sys
 import tomllib
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -29,7 +29,7 @@ class Bug:
     sometimes: bool = False
     breaks: Sequence[str] = ()
     rank: int = 2
-    also: Sequence[str] = ()
+    also: Mapping[str, int] = field(default_factory=dict)
 
     def names(self, breach: str) -> bool:
         return breach in (*self.breaks, *re.findall(r"\w+", self.fails_with))

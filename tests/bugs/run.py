@@ -6,6 +6,7 @@ import re
 import runpy
 import sys
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 import open_bugs
@@ -75,16 +76,26 @@ def judge(case: str, failure: str | None, bugs: list[open_bugs.Bug]) -> str | No
     return f"It also breaks what no open bug names: {', '.join(unnamed)}" if unnamed else None
 
 
+def excess(case: str, breaches: Sequence[tuple[str, int]], bugs: list[open_bugs.Bug]) -> str | None:
+    """Says so if the case shows an open bug more often than that allows."""
+    for bug in bugs:
+        shown = sum(count for kind, count in breaches if bug.names(kind))
+        if shown > bug.also.get(case, shown):
+            return f"It shows {bug.name} {shown} times, where {bug.also[case]} are allowed"
+    return None
+
+
 def main(case: str) -> str | None:
     failure = None
     try:
         run_case(case)
     except Broken as broken:
         failure = str(broken)
-    if Simulation.breaches:
-        failure = "\n".join(filter(None, (failure, f"broken promises: {', '.join(sorted(Simulation.breaches))}")))
+    if kinds := sorted({kind for kind, _ in Simulation.breaches}):
+        failure = "\n".join(filter(None, (failure, f"broken promises: {', '.join(kinds)}")))
     print("It passes" if failure is None else f"The product is wrong: {failure}")
-    return judge(case, failure, open_bugs.read())
+    bugs = open_bugs.read()
+    return judge(case, failure, bugs) or excess(case, Simulation.breaches, bugs)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import dataclasses
 import unittest
 
 from open_bugs import Bug
-from run import judge
+from run import excess, judge
 
 BUG = Bug("R0", "Stamps are lost.", "records/lost.py", r"\d+ stamps are lost")
 
@@ -28,15 +28,20 @@ class Judging(unittest.TestCase):
             self.assertIsNotNone(judge(BUG.test, planted, [slow]), planted)
 
     def test_a_case_beside_a_bug_may_show_its_breach_and_nothing_else(self) -> None:
-        late = dataclasses.replace(BUG, breaks=["not_clear"], also=["time/other.py"])
+        late = dataclasses.replace(BUG, breaks=["not_clear"], also={"time/other.py": 9})
         for outcome in (None, "broken promises: not_clear"):
             self.assertIsNone(judge("time/other.py", outcome, [late]))
         for planted in ("broken promises: not_clear, stuck", "3 stamps are lost\nbroken promises: not_clear"):
             self.assertIsNotNone(judge("time/other.py", planted, [late]), planted)
 
     def test_a_bug_beside_it_does_not_hide_that_its_own_is_gone(self) -> None:
-        late = Bug("R1", "Stamps are late.", "time/other.py", "not_clear", also=[BUG.test])
+        late = Bug("R1", "Stamps are late.", "time/other.py", "not_clear", also={BUG.test: 9})
         self.assertIsNotNone(judge(BUG.test, "broken promises: not_clear", [BUG, late]))
+
+    def test_a_case_beside_a_bug_may_show_it_only_so_often_in_all_its_runs(self) -> None:
+        late = dataclasses.replace(BUG, breaks=["not_clear", "stuck"], also={"time/other.py": 9})
+        self.assertIsNone(excess("time/other.py", [("not_clear", 4), ("not_clear", 5)], [late]))
+        self.assertIsNotNone(excess("time/other.py", [("not_clear", 4), ("not_clear", 5), ("stuck", 1)], [late]))
 
     def test_a_race_may_pass_but_not_fail_in_another_way(self) -> None:
         race = dataclasses.replace(BUG, sometimes=True)

@@ -34,7 +34,7 @@ class Simulation:
     Whatever else the case asks, it fails if the run breaks a promise of a kind that is not in `may_break`.
     """
 
-    breaches: ClassVar[set[str]] = set()  # Those of all the case's runs.
+    breaches: ClassVar[list[tuple[str, int]]] = []  # Each kind with its count, from all the case's runs.
 
     def __init__(self, scenario: Path, out: Path, *more: object, may_break: Collection[str] = ()) -> None:
         self.scenario, self.out = scenario, out
@@ -47,7 +47,8 @@ class Simulation:
         print(f"{scenario.name}, seed {self.report['seed']}:", self.report["stamps_checked"], "stamps",
               *(f"{breach['count']} {breach['kind']}" for breach in self.report["broken"]))
         assert bool(self.broken) == bool(done.returncode), done.stdout + done.stderr
-        Simulation.breaches.update(self.broken.difference(may_break))
+        Simulation.breaches += [(breach["kind"], breach["count"]) for breach in self.report["broken"]
+                                if breach["kind"] not in may_break]
 
     def require_promises(self) -> None:
         require(self.broken <= OF_LATENESS, f"broken promises: {', '.join(sorted(self.broken))}\n{self._said}")
