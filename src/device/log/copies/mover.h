@@ -50,7 +50,7 @@ class Mover {
 
   [[nodiscard]] Exposure exposure(Uptime now) const;
   /// Whether an archive has an entry. One gateway may be cut off from the surface, so an alarm must also have
-  /// reached a second, unless that does not answer or is out of reach.
+  /// reached a second, and each piece of a cut cable, unless that does not answer or is out of reach.
   [[nodiscard]] bool is_delivered(const LogId& log, Seq seq) const;
 
  private:
@@ -65,15 +65,17 @@ class Mover {
     Deadline again_at;
     unsigned turn = 0;
     DeviceId sent_to = 0;
-    net::Path failed;  ///< The gateways that have let a turn pass, the latest last.
-    RangeSet shown;    ///< A gateway whose archive has failed seems to have had these.
+    net::Path failed;           ///< The gateways that have let a turn pass, the latest last.
+    RangeSet shown;             ///< `sent_to` has had these, though its archive has failed.
+    std::uint16_t edition = 0;  ///< Its own at that time. On a full disk, a restart loses them.
 
     void review(const LogState& state, Uptime now);
   };
   struct Gates {
     std::array<Gate, kCopyRuleCount> by_rule;
     Alarms alarms;
-    Alarms by_lifeline;  ///< Apart, so that a false one delays nothing.
+    Alarms by_lifeline;               ///< Apart, so that a false one delays nothing.
+    std::array<Alarms, 2> to_failed;  ///< For the nearest gateways whose archives have failed.
   };
   struct Debt {
     LogId log;
@@ -104,6 +106,11 @@ class Mover {
   [[nodiscard]] bool is_worth_a_ride(const net::Route& route) const;
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void pay_far(const CopyRule& rule, const Debt& debt);
+  /// The gateway with a failed archive that is next owed any of these, and the way there. Null if there is
+  /// none.
+  std::pair<Alarms*, const net::Route*> next_to_show(const LogId& log, const RangeSet& places);
+  /// Seeks another gateway for alarms that no archive has, while they are new.
+  void call_for(const LogId& log, const RangeSet& places);
   void pay_alarm(const CopyRule& rule, const Debt& whole);
   void pay_archive(const CopyRule& rule, const Debt& whole);
   void on_upload(const LogId& log, const Archives::Result& result);
