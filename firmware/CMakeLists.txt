@@ -61,7 +61,8 @@ target_compile_options(core PUBLIC -fno-sized-deallocation -fno-tree-loop-optimi
                        -fno-schedule-insns2 -fno-caller-saves -fno-jump-tables -fno-tree-pre -fno-forward-propagate)
 # And so do these together.
 target_compile_options(core PUBLIC -fno-expensive-optimizations -fno-optimize-sibling-calls -fno-reorder-blocks
-                       -fno-tree-ter -fno-code-hoisting -fno-math-errno)
+                       -fno-tree-ter -fno-code-hoisting -fno-math-errno -fmerge-all-constants
+                       --param=large-stack-frame-growth=10000 --param=large-function-growth=1000)
 target_precompile_headers(core PRIVATE <algorithm> <deque> <functional> <list> <map> <memory> <optional> <set> <span>
                           <string> <variant> <vector>)
 target_include_directories(core PUBLIC ${root}/src)
@@ -74,4 +75,9 @@ target_compile_options(replay.elf PRIVATE -Wall -Wextra -Wno-missing-field-initi
 target_link_libraries(replay.elf PRIVATE core sodium cbor -Wl,--start-group stdc++_nano m c rdimon gcc -Wl,--end-group)
 target_link_options(replay.elf PRIVATE -nostdlib -flto -flto-partition=one -Wno-psabi -T${PROJECT_SOURCE_DIR}/board/mps2-an386.ld
                     -Wl,--gc-sections -Wl,--defsym=fiprintf=fprintf -Wl,-Map=replay.map)
+# LLD folds equal functions that GCC leaves. It takes no GCC plugin, and Debian keeps it outside GCC's own folders.
+find_program(LLD ld.lld REQUIRED)
+file(CREATE_LINK ${LLD} ${PROJECT_BINARY_DIR}/ld.lld SYMBOLIC)
+target_link_options(replay.elf PRIVATE -B${PROJECT_BINARY_DIR} -fuse-ld=lld -fno-use-linker-plugin -fwhole-program
+                    -ffunction-sections -Wl,--icf=all,-O2)
 set_target_properties(replay.elf PROPERTIES LINK_DEPENDS ${PROJECT_SOURCE_DIR}/board/mps2-an386.ld)

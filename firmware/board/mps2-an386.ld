@@ -4,7 +4,6 @@ MEMORY {
   RAM (rw) : ORIGIN = 0x20000000, LENGTH = 4M
   STORE (rw) : ORIGIN = 0x21000000, LENGTH = 16M
 }
-ENTRY(reset)
 
 SECTIONS {
   .text : {

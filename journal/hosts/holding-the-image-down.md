@@ -23,3 +23,17 @@ On two later builds that peak was 515,244 and 453,804, so one tape says little a
 
 Seals, walks and the watch for pauses took it to 753,828, against a guard of 745,000. Three small deques became vectors, and the stable sort became the other one with ties broken by place: about 7 KB.
 Of 63 more options, tried on two files, only `-fno-expensive-optimizations` gave as much as 1%. With five that gave a little, it took 4.7 KB from the image.
+
+## Room for the fixes of 0.6
+
+The fixes took the image past its guard, to 746,276 bytes. Each of these was tried on the whole image.
+
+| change | bytes |
+| --- | --- |
+| link-time optimization of libsodium, but for its wiping and comparing | -5,000 |
+| LLD, folding equal functions | -3,600 |
+| `-fmerge-all-constants`, and letting functions that are called once always be inlined | -640 |
+| `-fconserve-stack`, not kept | +4,200 |
+| inlining only small functions that are called once, not kept | +7,800 |
+
+Gold folded as much as LLD, but its image did not start. A partial link before LLD lost the whole-program view, and was 42 kB larger. We expected 15 kB from folding, but GCC had already taken most of that.
