@@ -1,4 +1,4 @@
-"""A fall near a gateway that only just keeps up seldom takes a stamp that is over a minute old, and then few."""
+"""A fall near a gateway that only just keeps up takes no stamp that is over a minute old."""
 
 from pathlib import Path
 
@@ -11,4 +11,5 @@ def case(folder: Path) -> None:
     lost = [old_stamps_lost("_busy_gateway_and_dead_end.toml", 500, folder / str(seed), "--seed", seed)
             for seed in range(1, 6)]
     print("lost:", *lost)
-    require(lost.count(0) >= 3 and max(lost) <= 100, f"the falls take {lost} old stamps")
+    require(lost.count(0) >= 3 and max(lost) <= 100, f"the falls take {lost} old stamps, which is more than is known")
+    require(not any(lost), f"{sum(lost)} stamps that were over a minute old are lost")
