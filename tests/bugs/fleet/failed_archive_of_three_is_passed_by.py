@@ -21,6 +21,6 @@ def case(folder: Path) -> None:
     if not CONTROL:
         fill(disk)
         until(lambda: mine.stamp(1, os.urandom(8).hex()) and "archive_failing" in kinds(mine, 0), "a failed archive")
-    time.sleep(140)  # Devices forget a way after 128 s.
+    time.sleep(180)  # The next round tells of the failure, and devices forget a way after 128 s.
     alarm = raise_alarm(mine, 4, "methane")
     eventually(60, lambda: shows(mine, 0, alarm), "the portal does not show an alarm from two hops away")
