@@ -41,11 +41,13 @@ bugs. `scripts/documents.py` writes this index.
 
 ## The air
 
+- [Budgets for what is sent because something is late](air/budgets-for-late-traffic.md)
 - [Calling sleepers before sending to them](air/calling-sleepers.md)
 - [Calls that meet, and rests that were forgiven](air/calls-that-meet.md)
 - [Changing slots and groups among sleepers](air/moving-among-sleepers.md)
 - [How a beacon is authenticated](air/beacon-authentication.md)
 - [How the radio sleeps](air/sleeping.md)
+- [Late stamps in a mine's first minutes](air/the-first-minutes.md)
 - [More echoes in a small frame](air/echoes-in-small-frames.md)
 - [More neighbours than a beacon can serve](air/crowds.md)
 - [One owner of the air](air/one-owner-of-the-air.md)
@@ -172,6 +174,7 @@ bugs. `scripts/documents.py` writes this index.
 - [One logbook for each host, and the report made afterwards](lab/process-lab-logbook.md)
 - [Opponents that are heard](lab/liars.md)
 - [Running one mine on many threads](lab/simulator-threads.md)
+- [Six seeds with no time](lab/six-seeds-with-no-time.md)
 - [Storms that judge something](lab/strict-storms.md)
 - [Storms: judging a fall without having one](lab/storms.md)
 - [Testing a bound that the emulated mine never strains](lab/testing-the-bound.md)
