@@ -10,6 +10,8 @@ std::vector<DeviceId> gateways_of(const Roster& roster);
 /// Whether any was a gateway's archive or a running device, to which entries come in any order.
 bool is_of_a_running_mine(const std::vector<Provenance>& sources);
 
+/// A unit that began under the first roster must then note no more, as that would stand for the new one.
+bool was_replaced_since(const Roster& then, const Roster& now, DeviceId gateway);
 /// A gateway notes in its archive that it is still adding to it, so that an old copy can be told from a quiet
 /// one.
 void note_reached(const Archive& archive, DeviceId gateway, MeshTime now);
@@ -22,6 +24,8 @@ bool is_cut_short(const Archive& archive);
 inline constexpr const char* kCutShort = "its newest file has been cut short";
 /// As much of those notes as the archive's logs bear out.
 std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
+/// Its digest is random, for `Manifest::secret`.
+Provenance line_of_gateway(DeviceId gateway);
 /// Lines that say that a gateway was read, though no further than a note shows.
 std::vector<Provenance> lines_of_gateway(DeviceId gateway);
 /// For a gateway that may have begun with a copy of another's archive: how far that copy goes.
