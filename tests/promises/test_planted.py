@@ -205,6 +205,7 @@ class Planted(unittest.TestCase):
         self.event.device, self.seen.plan.vehicles = self.seen.plan.size, 1
         self.expect()
         stock.archives["gateway0"].remove("a")
+        self.seen.destroyed.append(Held(200 * SECOND, SURFACE, {"a"}))
         self.expect("not_made_up")
 
     def test_relief_that_loses_a_record(self) -> None:
