@@ -242,7 +242,7 @@ class Evidence:
             except Refused as why:
                 self.faults.append(f"{name}: {why}")
                 continue
-            neighbours, _ = check_stamp(entry, stamp, roster, receipts, survey)
+            neighbours, _ = check_stamp(entry, stamp, roster, receipts, survey, self._version < 5)
             against = neighbours.contradicting
             denied = len(against) > 1 or any(each.said.holder in against - self._flags.accused for each in receipts)
             try:

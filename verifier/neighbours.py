@@ -43,6 +43,7 @@ class Neighbours:
     stated: Scales
     survey: Survey
     holders: set[int] = field(default_factory=set)
+    ended: set[int] = field(default_factory=set)  # Holders whose keys had ended before the stamp's date.
     _counted: list[Testimony] = field(default_factory=list)
     _objections: set[tuple[int, int]] = field(default_factory=set)
 
@@ -74,9 +75,12 @@ class Neighbours:
                  if 0 < scales == len(self._beside((said.mesh, said.group, said.truth)))}
         return spoke - self._objectors(LATE_KEY)
 
+    def _may_vouch(self, one: int, other: int) -> bool:
+        return not {one, other} <= self.ended and self.survey.is_pair(one, other)
+
     @cached_property
     def vouched(self) -> bool:
-        return self.survey.has_pair(self.vouching)
+        return any(self._may_vouch(*two) for two in combinations(self.vouching, 2))
 
     @cached_property
     def refuted(self) -> bool:
@@ -95,7 +99,7 @@ class Neighbours:
         if len(least) == 1 and not self.vouched:
             return min(least.values())
         return min((max(least[one], least[other]) for one, other in combinations(least, 2)
-                    if not self.vouched or self.survey.is_pair(one, other)), default=None)
+                    if not self.vouched or self._may_vouch(one, other)), default=None)
 
     def _bounds(self, scale: str) -> Bounds | None:
         said = [(each, bounds) for each in self._counted if (bounds := getattr(each, scale))]

@@ -109,7 +109,7 @@ def disowned(entry: Entry, key: Key, roster: Roster, covered: Container[bytes]) 
 
 
 def check_stamp(entry: Entry, stamp: Stamp, roster: Roster, receipts: Iterable[Receipt],
-                survey: Survey | None = None) -> tuple[Neighbours, list[str]]:
+                survey: Survey | None = None, ended_keys_vouch: bool = False) -> tuple[Neighbours, list[str]]:
     """Checks the stamp's answer against its evidence. Returns what its witnesses say, and any cautions."""
     history, survey = history_of(entry, roster), survey or survey_for(entry, roster)
     evidence = open_evidence(stamp.parts, entry.issuer, history, entry.roster_version)
@@ -138,7 +138,8 @@ def check_stamp(entry: Entry, stamp: Stamp, roster: Roster, receipts: Iterable[R
                 neighbours.hear(at_stamp(receipt.said, entry.stamps, stamp), weight)
             else:
                 neighbours.hear_objection(receipt.said.holder, weight)
-    if len(ended) > 1 and neighbours.vouched:
+    neighbours.ended = set() if ended_keys_vouch else ended
+    if ended and not neighbours.vouched and survey.has_pair(neighbours.vouching):
         cautions.append(f"devices {sorted(ended)} signed receipts with keys that had ended before its date")
     cautions += [f"{roster.describe(witness)} contradicts it, so either it or the issuer was faulty"
                  for witness in sorted(neighbours.contradicting)]

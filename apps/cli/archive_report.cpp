@@ -134,8 +134,9 @@ std::string describe_event(const Event& event) {
 std::string describe_witnessing(const Witnessing& witnessing) {
   const auto& [vouching, within, span, vouched] = witnessing;
   const std::string who =
-      vouched         ? fmt::format("{} neighbours vouch for its time", vouching)
-      : vouching > 1  ? "its time is the issuer's word, as no survey shows that its witnesses were neighbours"
+      vouched ? fmt::format("{} neighbours vouch for its time", vouching)
+      : vouching > 1
+          ? "its time is the issuer's word, as no survey shows that its witnesses were neighbours in service"
       : vouching == 1 ? "only one neighbour vouches for its time"
                       : "its time is the issuer's word";
   return within ? fmt::format("{}; neighbours had it within {}", who, format_span(*within)) : who;

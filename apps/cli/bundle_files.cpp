@@ -164,7 +164,10 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads, Edition ed
   if (!cut.countersignature.empty()) made.files[kReplyFile] = as_text(cut.countersignature);
   made.verdict = write_audit(excerpt, {threads}, false,
                              [&](const std::string& text) { made.files[kAuditFile] += text; });
-  const EventQuery query{.selection = cut.selection, .most = kMaxEvents, .threads = threads};
+  const EventQuery query{.selection = cut.selection,
+                         .most = kMaxEvents,
+                         .threads = threads,
+                         .ended_keys_vouch = edition == Edition::of_0_5};
   Events events = select_events(excerpt, query);
   PairBook pairs(excerpt);
   const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs, edition);

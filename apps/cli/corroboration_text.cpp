@@ -34,7 +34,9 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
   print_row("Receipts", describe_devices(roster, said.holders));
   if (!said.vouched)
     print_row("Witnesses",
-              said.vouching.size() > 1
+              !said.ended.empty()
+                  ? "their keys had ended, so the lines below are the word of whoever holds those"
+              : said.vouching.size() > 1
                   ? "no survey in its roster puts two of them together, so the lines below are their word"
                   : "fewer than two vouch for all of it, so any line below may be one neighbour's word");
   const Answer& stated = record.stamp().answer;

@@ -58,5 +58,15 @@ TEST(CommitLog, ABentFileGivesOnlyParcelsThatWereWrittenAndOwnsUpToAnyGap) {
   }
 }
 
+TEST(CommitLog, DISABLED_APowerCutThatLeavesAMarkersLengthIsNoDamage) {
+  const TestFolder folder;
+  const std::filesystem::path path = OpenFile::create(folder.path, 0);
+  // Of a longer commit, the file has grown by one page, and none of its bytes has reached the disk.
+  std::filesystem::resize_file(path, RawFile(path).size() + 4096);
+  CommitLog read(path);
+  ASSERT_TRUE(read.catch_up(false));
+  EXPECT_FALSE(read.condition().damaged) << "a commit that never ended is called damage";
+}
+
 }  // namespace
 }  // namespace meshtime::archive

@@ -123,8 +123,13 @@ OtherTries FirstTries::take(const Batch& batch, Database&& index) {
   archive::Cursor done = archive::parse_cursor(text_at(index, cursor_key)).value_or(archive::Cursor{});
   // Another consumer may have seen more of the archive than this one has yet.
   if (!archive_.store().snapshot()->knows(done)) throw DatabaseError("it is of another archive", true);
+  // Version 0.5 listed no rivals. Its index is kept, as it alone knows the tries that were retired then.
+  const Bytes rivals_key{'R'};
+  const auto noted = parse_number<std::uint64_t>(text_at(index, rivals_key));
+  const std::uint64_t rivals_from = noted.value_or(done.count);
   const auto advance = [&](const Batch& next) {
     index.begin();
+    if (!noted) put_text(index, rivals_key, std::to_string(rivals_from));
     enter_retired(*archive_.snapshot(), {done.count, next.end.count}, index);
     auto firsts = enter(next, index);
     if (next.end.count > done.count) put_text(index, cursor_key, to_string(done = next.end));
@@ -140,9 +145,15 @@ OtherTries FirstTries::take(const Batch& batch, Database&& index) {
     advance(missed);
   }
   OtherTries others{advance(batch)};
-  while (has_keys(batch) &&
-         done.count < std::min(batch.end.count + kLookAhead, archive_.snapshot()->cursor().count))
-    advance(read_batch(archive_, done, threads_, covers, Entries::with_keys));
+  if (looked_to_.count < batch.end.count) looked_to_ = batch.end;
+  while (has_keys(batch)) {
+    if (looked_to_.count >= rivals_from) looked_to_ = done;
+    if (looked_to_.count >= std::min(batch.end.count + kLookAhead, archive_.snapshot()->cursor().count))
+      break;
+    const Batch ahead = read_batch(archive_, looked_to_, threads_, covers, Entries::with_keys);
+    advance(ahead);
+    looked_to_ = ahead.end;
+  }
   for (const Arrived& each : batch.stamps) {
     for (const StampId& rival :
          others.firsts.contains(each.id) ? std::set<StampId>() : rivals_of(each, index))

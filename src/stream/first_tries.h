@@ -36,6 +36,7 @@ class FirstTries {
   const inquiry::Archive& archive_;
   std::size_t threads_;
   archive::Cursor unkeyed_from_;  ///< No stamp that it has taken since then has a key.
+  archive::Cursor looked_to_;     ///< How far it has itself sought rivals.
   std::filesystem::path own_folder_;
 };
 

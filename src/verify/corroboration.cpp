@@ -149,9 +149,15 @@ class Hearing {
     if (weight == Objection::receipt) count(holder, said, held);
   }
 
+  void note_ended_key(DeviceId holder) { ended_.insert(holder); }
+
   Corroboration finish() {
     for (const Objection& each : objections_) found_.vouching.erase(each.witness);
-    found_.vouched = survey_.one_is_sound(found_.vouching);
+    for (const DeviceId first : found_.vouching) {
+      for (const DeviceId second : found_.vouching)
+        found_.vouched = found_.vouched || may_vouch(first, second);
+    }
+    if (!found_.vouched && survey_.one_is_sound(found_.vouching)) found_.ended = ended_;
     found_.refuted =
         objectors(Objection::relied_on).size() > 1 || survey_.one_is_sound(objectors(Objection::receipt));
     if (!found_.refuted) dismiss_strangers();
@@ -160,7 +166,7 @@ class Hearing {
     found_.postdated = std::ranges::any_of(objections_, &Objection::postdates);
 
     const Pairing is_pair = [&](DeviceId first, DeviceId second) {
-      return !found_.vouched || survey_.one_is_sound(first, second);
+      return !found_.vouched || may_vouch(first, second);
     };
     found_.bounds = {mesh_.bounds(is_pair), group_.bounds(is_pair), truth_.bounds(is_pair)};
     if (const auto latest = existed_by_.value(is_pair)) found_.existed_by = MeshTime{*latest};
@@ -169,6 +175,11 @@ class Hearing {
   }
 
  private:
+  /// An issuer chooses the roster that it names, so it can bring discarded keys back to life.
+  [[nodiscard]] bool may_vouch(DeviceId first, DeviceId second) const {
+    return !(ended_.contains(first) && ended_.contains(second)) && survey_.one_is_sound(first, second);
+  }
+
   void object(Objection objection) {
     if (!objection.words.empty()) objections_.push_back(std::move(objection));
   }
@@ -214,6 +225,7 @@ class Hearing {
   Neighbourhoods survey_;
   Corroboration found_;
   std::vector<Objection> objections_;
+  std::set<DeviceId> ended_;
   Span<MeshTime> mesh_, group_;
   Span<TrueTime> truth_;
   Ceiling existed_by_, overrun_;
@@ -239,11 +251,15 @@ std::string Corroboration::lateness() const {
 
 Corroboration corroborate(const Entry& entry, std::size_t index, const Digest& hash,
                           std::span<const Receipt> receipts, const Roster& newest,
-                          std::span<const v1::WitnessClaim> claims) {
+                          std::span<const v1::WitnessClaim> claims, bool ended_keys_vouch) {
   const RosterPtr named = named_roster(entry, newest);
   if (!named) return {};
   Hearing hearing(entry, index, *named, newest);
-  for (const Receipt& receipt : receipts) hearing.hear(receipt, hash);
+  for (const Receipt& receipt : receipts) {
+    hearing.hear(receipt, hash);
+    if (!ended_keys_vouch && is_by_ended_key(receipt, entry.stamps[index].answer, newest))
+      hearing.note_ended_key(receipt.holder);
+  }
   for (const v1::WitnessClaim& claim : claims) hearing.hear(claim);
   return hearing.finish();
 }

@@ -22,7 +22,9 @@ struct Corroboration {
   std::set<DeviceId> vouching;       ///< Those of them that bear out every bound that the stamp states.
   std::set<DeviceId> contradicting;  ///< Signed something that cannot be true if the stamp is.
   bool vouched = false;              ///< A pair vouches for it.
-  bool refuted = false;              ///< A pair contradicts it.
+  /// Those whose keys had ended before the stamp's date, if that alone is why no pair vouches.
+  std::set<DeviceId> ended;
+  bool refuted = false;                              ///< A pair contradicts it.
   std::pair<DeviceId, std::string> first_objection;  ///< What one of those signed, for people.
   bool postdated = false;                            ///< One of them held the entry before its stated time.
   /// From the stamp's counter reading until they had its record. They see only what the issuer says that it
@@ -39,8 +41,9 @@ struct Corroboration {
 };
 
 /// The receipts are soundly signed, and for the entry's place in its log. `hash` is the entry's.
+/// Only bundles of 0.5 let `ended_keys_vouch`.
 Corroboration corroborate(const Entry& entry, std::size_t index, const Digest& hash,
                           std::span<const Receipt> receipts, const Roster& newest,
-                          std::span<const v1::WitnessClaim> claims = {});
+                          std::span<const v1::WitnessClaim> claims = {}, bool ended_keys_vouch = false);
 
 }  // namespace meshtime

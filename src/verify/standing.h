@@ -1,5 +1,5 @@
 // What a signature is worth, given everything that the authority has said since it was made. No clock decides
-// that: a date can only add a caution.
+// that: a date can only add a caution, or keep a receipt from vouching.
 #pragma once
 
 #include <string>

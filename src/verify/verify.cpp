@@ -57,13 +57,9 @@ std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Rece
   return sound;
 }
 
-/// An issuer chooses the roster that it names, so it can bring discarded keys back to life.
-void note_ended_keys(VerifiedRecord& record, std::span<const Receipt> receipts, const Roster& newest) {
-  std::set<DeviceId> ended;
-  for (const Receipt& receipt : receipts) {
-    if (is_by_ended_key(receipt, record.stamp().answer, newest)) ended.insert(receipt.holder);
-  }
-  if (ended.size() < 2) return;
+void note_ended_keys(VerifiedRecord& record, const Roster& newest) {
+  const std::set<DeviceId>& ended = record.corroboration.ended;
+  if (ended.empty()) return;
   record.caution += fmt::format(
       "{}{} signed receipts with keys that had ended before its date; either they had not yet heard, or "
       "somebody else holds those keys",
@@ -138,7 +134,7 @@ VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receip
   verified.corroboration =
       corroborate(verified.entry, verified.index, verified.hash, sound, *newest_, claims);
   require_unrefuted(verified.corroboration, *newest_);
-  if (verified.corroboration.vouched) note_ended_keys(verified, sound, *newest_);
+  note_ended_keys(verified, *newest_);
   return verified;
 }
 

@@ -45,6 +45,8 @@ struct Advert {
   [[nodiscard]] bool archive_failed() const { return !later.empty() && later[0] == 1; }
   /// See `CablePeers::side`.
   [[nodiscard]] std::uint8_t side() const { return later.size() < 2 ? 0 : later[1]; }
+  /// Its archive has failed, and it has a cable to none that works. So alarms can reach it only by radio.
+  [[nodiscard]] bool has_failed_alone() const { return side() != 0 && later[0] == 1; }
   /// Each hop's share of the time that a wave of reports may take.
   [[nodiscard]] Nanos turn() const { return 15 * kSecond / std::max<int>(depth, 11); }
 };

@@ -56,7 +56,7 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert, bool is_sought
     is_sought = is_sought || is_better(fresh, *replaced);
     const bool is_needed = stays(*replaced) > 0;
     const bool has_room = routes_.size() < kMaxRoutesToSides;
-    if (!is_sought && !(leads_its_side(fresh) && (has_room || !is_needed))) return nullptr;
+    if (!is_sought && !(is_passed_on(fresh) && (has_room || !is_needed))) return nullptr;
     if (is_needed && has_room) replaced = nullptr;
   }
   const std::optional<PublicKey> key = signer_of(advert, context_);
@@ -160,8 +160,11 @@ bool Routes::leads_its_side(const Route& route) const {
 }
 
 bool Routes::is_passed_on(const Route& route) const {
+  // No gateway that takes records can stand in for one of those.
+  const bool is_apart = route.advert.has_failed_alone() && !route.stale;
   std::size_t better = 0;
-  for (const Route& other : routes_) better += is_better(other, route) ? 1U : 0U;
+  for (const Route& other : routes_)
+    better += (!is_apart || other.advert.archive_failed()) && is_better(other, route) ? 1U : 0U;
   return better < kPassedOn || leads_its_side(route);
 }
 

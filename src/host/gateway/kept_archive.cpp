@@ -19,6 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using archive::FileMark;
+using inquiry::claim_on;
 
 constexpr const char* kMarkFile = "format";
 constexpr std::chrono::seconds kLockPatience(2);
@@ -50,11 +51,6 @@ void add_signed(const ArchiveBatch& batch, const Verifier& verifier, const Roste
     if (checkpoint.log == batch.log && verify_checkpoint(checkpoint, roster))
       items.push_back(archive::item_of(checkpoint));
   });
-}
-
-std::string claim_on(const fs::path& archive) {
-  const fs::path file = archive / inquiry::kGatewayFile;
-  return fs::exists(file) && !fs::is_empty(file) ? std::string(as_text(map_file(file, 256).bytes)) : "";
 }
 
 /// A merge of rosters may have given it another number. Version 0.5 wrote no key.
@@ -97,7 +93,8 @@ KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::opt
 /// Devices erase what two gateways have, so two must never speak for one archive.
 void KeptArchive::claim(DeviceId self, const Roster& roster) {
   const std::vector<KeyTerm> keys = roster.keys(self);
-  claim_ = fmt::format("{}\n{}\n", self, keys.empty() ? "" : to_hex(keys.front().key));
+  claim_ = fmt::format("{}\n{}\n{}\n", self, keys.empty() ? "" : to_hex(keys.front().key),
+                       inquiry::mark_of_original(archive_.path()));
   const auto alone = archive_.lock();
   const fs::path file = archive_.path() / inquiry::kGatewayFile;
   const std::string held = claim_on(archive_.path());

@@ -30,7 +30,8 @@ std::size_t room_for_probes(const Descriptor& socket) {
 }  // namespace
 
 Cable::Cable(const Address& listen, std::vector<Address> seeds, const std::filesystem::path& folder,
-             Port& port, Trouble& trouble, Deliver deliver, Introductions::Install install)
+             Port& port, Trouble& trouble, Deliver deliver, Introductions::Install install,
+             Introduce introduce)
     : file_(folder / kAddressListFile),
       saved_(read_address_list(folder)),
       book_(port.report().device, listen, std::move(seeds), saved_),
@@ -38,6 +39,7 @@ Cable::Cable(const Address& listen, std::vector<Address> seeds, const std::files
       trouble_(trouble),
       deliver_(std::move(deliver)),
       install_(std::move(install)),
+      introduce_(std::move(introduce)),
       socket_(udp_listener(listen)) {
   set_option(socket_, SOL_SOCKET, SO_RCVBUF, 4 << 20);
   set_option(socket_, SOL_SOCKET, SO_SNDBUF, 4 << 20);
@@ -77,6 +79,7 @@ void Cable::receive() {
 void Cable::on_wake() {
   if (host_now() < ask_at_) return;
   ask_at_ = host_now() + CableBook::kRound;
+  for (const auto& [gateway, key] : introductions_.guests(port_.roster())) introduce_(gateway, key);
   // Half of the room is left for the addresses that gateways had.
   for (const auto& [to, question] : book_.ask(random_word(), room_for_probes(socket_) / 2, host_now()))
     send_to(to, question);

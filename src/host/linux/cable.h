@@ -15,11 +15,13 @@ class Cable {
  public:
   /// Gives the gateway whose fresh message the bytes are.
   using Deliver = std::function<std::optional<DeviceId>(ByteView)>;
+  /// Is told of each of `Introductions::guests` once a round, as a device forgets them with its roster.
+  using Introduce = std::function<void(DeviceId, const PublicKey&)>;
 
   /// It keeps the addresses that it finds in `folder`, as the seeds may not outlive a blackout. Throws
   /// std::runtime_error if it cannot listen.
   Cable(const Address& listen, std::vector<Address> seeds, const std::filesystem::path& folder, Port& port,
-        Trouble& trouble, Deliver deliver, Introductions::Install install);
+        Trouble& trouble, Deliver deliver, Introductions::Install install, Introduce introduce);
   ~Cable() = default;
   Cable(const Cable&) = delete;
   Cable& operator=(const Cable&) = delete;
@@ -43,6 +45,7 @@ class Cable {
   Trouble& trouble_;
   Deliver deliver_;
   Introductions::Install install_;
+  Introduce introduce_;
   Introductions introductions_;
   Descriptor socket_;
   Bytes buffer_ = Bytes(kMaxCableBytes);

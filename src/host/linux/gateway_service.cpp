@@ -83,6 +83,9 @@ void GatewayService::open_cable() {
       [this](ByteView update) -> const Roster& {
         (void)port_->device().offer_roster(update, platform_.now());
         return port_->roster();
+      },
+      [this](DeviceId guest, const PublicKey& key) {
+        port_->device().introduce_gateway(guest, key, platform_.now());
       });
 }
 

@@ -20,14 +20,17 @@ Writer start(Kind kind, std::uint32_t version) {
   return out;
 }
 
+bool is_gateway_with(const PublicKey& key, DeviceId device, const Roster& roster) {
+  return roster.entry(device).value_or(RosterEntry{}).gateway && is_live(roster, device, key);
+}
+
 std::uint32_t known_from(const Roster& roster, DeviceId self) {
   const std::vector<KeyTerm> keys = roster.keys(self);
   if (keys.empty() || keys[0].ended) return 0;
   std::uint32_t low = roster_format::kFirstVersion;
   for (std::uint32_t high = roster.version(); low < high;) {
     const std::uint32_t middle = low + (high - low) / 2;
-    const RosterPtr then = roster.at_version(middle);
-    if (then->entry(self).value_or(RosterEntry{}).gateway && is_live(*then, self, keys[0].key)) {
+    if (is_gateway_with(keys[0].key, self, *roster.at_version(middle))) {
       high = middle;
     } else {
       low = middle + 1;
@@ -36,16 +39,36 @@ std::uint32_t known_from(const Roster& roster, DeviceId self) {
   return low;
 }
 
-bool may_follow(ByteView bytes, const Roster& roster) {
-  using enum roster_format::Change;
-  Reader in(bytes);
-  const auto [update, problem] = roster_format::read_update(in);
-  return !problem && in.rest().size() == sizeof(Signature) && update.version == roster.version() + 1 &&
-         update.previous == roster.head() &&
-         std::ranges::count(std::array{reseat, new_era, carry, merge}, update.change) == 0;
+}  // namespace
+
+const Roster& Introductions::newest(const Roster& roster) const {
+  return ahead_ && ahead_->version() > roster.version() && includes(*ahead_, roster) ? *ahead_ : roster;
 }
 
-}  // namespace
+std::uint32_t Introductions::follow(ByteView bytes, const Roster& roster, const Install& install) {
+  using enum roster_format::Change;
+  const Roster& known = newest(roster);
+  Reader in(bytes);
+  const auto [update, problem] = roster_format::read_update(in);
+  if (problem || in.rest().size() != sizeof(Signature) || update.version != known.version() + 1 ||
+      update.previous != known.head())
+    return known.version();
+  if (&known == &roster && std::ranges::count(std::array{reseat, new_era, carry, merge}, update.change) == 0)
+    return install(bytes).version();
+  if (Checked<RosterPtr> next = known.extended(bytes); !next.problem) ahead_ = std::move(next.value);
+  return newest(roster).version();
+}
+
+std::vector<std::pair<DeviceId, PublicKey>> Introductions::guests(const Roster& roster) const {
+  std::vector<std::pair<DeviceId, PublicKey>> found;
+  const Roster& known = newest(roster);
+  for (DeviceId device = 0; &known != &roster && device < known.size(); ++device) {
+    const RosterEntry entry = known.entry(device).value_or(RosterEntry{});
+    if (entry.gateway && !entry.revoked && !is_gateway_with(entry.key, device, roster))
+      found.emplace_back(device, entry.key);
+  }
+  return found;
+}
 
 Bytes Introductions::offer(const Address& to, const Roster& roster, DeviceId self) {
   if (std::exchange(head_, roster.head()) != roster.head()) needed_ = known_from(roster, self);
@@ -56,12 +79,12 @@ Bytes Introductions::offer(const Address& to, const Roster& roster, DeviceId sel
 }
 
 std::optional<Bytes> Introductions::take(const Address& from, ByteView bytes, const Roster& roster,
-                                         const Install& install) const {
+                                         const Install& install) {
   Reader in(bytes);
   if (in.byte() != kIntroduction) return std::nullopt;
   const std::uint8_t kind = in.byte();
   const auto version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
-  const std::uint32_t held = roster.version();
+  const std::uint32_t held = newest(roster).version();
   if (in.ok() && kind == kWant && version < std::min(needed_, held) &&
       std::ranges::count(offered_, from) > 0) {
     Writer out = start(kOffer, needed_);
@@ -70,7 +93,7 @@ std::optional<Bytes> Introductions::take(const Address& from, ByteView bytes, co
   }
   if (!in.ok() || kind != kOffer || version <= held) return Bytes();
   if (in.rest().empty()) return start(kWant, held).take();
-  const std::uint32_t reached = may_follow(in.rest(), roster) ? install(in.rest()).version() : held;
+  const std::uint32_t reached = follow(in.rest(), roster, install);
   return reached > held && reached < version ? start(kWant, reached).take() : Bytes();
 }
 

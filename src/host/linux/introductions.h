@@ -10,7 +10,8 @@
 namespace meshtime {
 
 /// They cannot check its messages until they have the roster's updates up to that key, and those prove
-/// themselves. None is taken that changes the voters, whom the far side of a fall may not hear.
+/// themselves. The device is given none that changes the voters, whom the far side of a fall may not hear.
+/// From such a one on, they are only kept here, for the keys that they name.
 class Introductions {
  public:
   /// Gives the device one update, and returns the roster that it then has.
@@ -20,9 +21,16 @@ class Introductions {
   Bytes offer(const Address& to, const Roster& roster, DeviceId self);
   /// Takes untrusted bytes, and returns the reply, which may be empty. Absent if they are of another kind.
   [[nodiscard]] std::optional<Bytes> take(const Address& from, ByteView bytes, const Roster& roster,
-                                          const Install& install) const;
+                                          const Install& install);
+  /// The gateways that those name, and `roster` does not know.
+  [[nodiscard]] std::vector<std::pair<DeviceId, PublicKey>> guests(const Roster& roster) const;
 
  private:
+  [[nodiscard]] const Roster& newest(const Roster& roster) const;
+  /// Returns the version that it then knows.
+  std::uint32_t follow(ByteView bytes, const Roster& roster, const Install& install);
+
+  RosterPtr ahead_;
   Digest head_{};
   std::uint32_t needed_ = 0;     ///< From this version on, it is a gateway with its newest key.
   std::deque<Address> offered_;  ///< Only these are sent updates.

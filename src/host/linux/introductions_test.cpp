@@ -16,7 +16,7 @@ class IntroductionsTest : public testing::Test {
     };
     Introductions near;
     for (Bytes bytes = near.offer(far, roster, 0); !bytes.empty();) {
-      bytes = Introductions().take({}, bytes, *far_roster, install).value();
+      bytes = far_end.take({}, bytes, *far_roster, install).value();
       if (!bytes.empty()) bytes = near.take(replier, bytes, roster, nullptr).value();
     }
   }
@@ -24,6 +24,7 @@ class IntroductionsTest : public testing::Test {
     return authority.rotate(roster, std::array{NewKey{0, test_key(100).public_key}});
   }
 
+  Introductions far_end;
   TestMine mine{5};
   RosterAuthority authority{mine.authority, {}};
   RosterPtr far_roster = authority.set_gateways(*mine.roster, std::array<DeviceId, 2>{0, 4}, true);
@@ -38,8 +39,24 @@ TEST_F(IntroductionsTest, TheFarSideGetsTheUpdatesUpToARotationAndNoMore) {
 
 TEST_F(IntroductionsTest, ItIsNotDrawnIntoAnEraWhoseVotersItMayNotHear) {
   const Digest before = far_roster->head();
-  introduce(*rotated(*authority.new_era(*far_roster, std::array<DeviceId, 3>{0, 1, 2})), far);
+  const RosterPtr needed = rotated(*authority.new_era(*far_roster, std::array<DeviceId, 3>{0, 1, 2}));
+  introduce(*needed, far);
   EXPECT_EQ(far_roster->head(), before);
+  EXPECT_EQ(far_end.guests(*far_roster), std::vector({std::pair(DeviceId{0}, test_key(100).public_key)}));
+  EXPECT_TRUE(far_end.guests(*needed).empty());
+  EXPECT_TRUE(far_end.guests(*authority.rename(*far_roster, {{1, "fan"}})).empty());
+}
+
+TEST_F(IntroductionsTest, AForgedUpdateNamesNoGuest) {
+  const RosterPtr era = authority.new_era(*far_roster, std::array<DeviceId, 3>{0, 1, 2});
+  const RosterPtr needed = rotated(*era);
+  for (const RosterPtr& each : {era, needed}) {
+    Bytes offer{5, 0, static_cast<std::uint8_t>(needed->version())};
+    std::ranges::copy(each->section(each->version()), std::back_inserter(offer));
+    if (each == needed) offer.back() ^= 1U;
+    EXPECT_EQ(far_end.take({}, offer, *far_roster, nullptr).value().empty(), each == needed);
+  }
+  EXPECT_TRUE(far_end.guests(*far_roster).empty());
 }
 
 TEST_F(IntroductionsTest, AStrangerIsSentNothing) {

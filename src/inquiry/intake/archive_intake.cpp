@@ -169,15 +169,15 @@ void secure(Intake& intake, const Archive& other, const archive::Segment& segmen
 void say_reach_again(const Archive& ours, std::vector<Provenance>& lines) {
   const std::vector<Provenance> listed = ours.sources();
   if (std::ranges::count(listed, "lost", &Provenance::kind) == 0) return;
-  std::map<std::string, std::string> furthest;
+  std::map<std::string, Provenance> furthest;
   for (const Provenance& line : lines) {
     if (line.kind == "lost") furthest.erase(line.name);
     if (!tells_of_reach(line)) continue;
-    if (std::string& kind = furthest[line.name];
-        std::pair(kind.size(), kind) < std::pair(line.kind.size(), line.kind))
-      kind = line.kind;
+    if (Provenance& known = furthest.try_emplace(line.name, line).first->second;
+        time_in(known) < time_in(line))
+      known = line;
   }
-  for (const auto& [name, kind] : furthest) lines.push_back(taken_now(kind, name));
+  for (const auto& [name, line] : furthest) lines.push_back(taken_now(line.kind, name));
 }
 
 /// What its seals cover and it lacks was not read either.

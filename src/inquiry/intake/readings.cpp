@@ -1,6 +1,7 @@
 #include "inquiry/intake/readings.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <sstream>
@@ -22,6 +23,8 @@ namespace {
 constexpr const char* kReached = "reached";
 /// A gateway had got further than its archive, as that was read, bears out.
 constexpr const char* kShort = "short";
+/// A gateway's own archive was read after it had stopped, and so has all that it took until then.
+constexpr const char* kIdle = "idle";
 constexpr const char* kLost = "lost";
 constexpr const char* kLacks = "lacks";
 /// Enough for a copy of the folder that took a minute.
@@ -61,8 +64,26 @@ bool is_before_its_unit(MeshTime time, DeviceId gateway, const Roster& roster) {
          (!keys[1].ended || keys[1].ended == keys[0].began);
 }
 
-Provenance line_of_reach(DeviceId gateway, MeshTime time) {
-  return taken_now(fmt::format("{} {}", kReached, time.ns), kind_of_source("device", gateway));
+Provenance line_of_reach(DeviceId gateway, MeshTime time, std::string_view kind = kReached) {
+  return taken_now(fmt::format("{} {}", kind, time.ns), kind_of_source("device", gateway));
+}
+
+std::optional<DeviceId> gateway_named(const std::string& name) {
+  return parse_number<DeviceId>(name.substr(name.rfind(' ') + 1));
+}
+
+/// A unit that is cut off does not know that it was replaced, and its notes must not stand for the next
+/// one's.
+Nanos time_reached(const Provenance& source, const Roster& roster) {
+  const std::vector<std::string> words = split_text(source.kind, ' ');
+  MeshTime time = time_in(source);
+  const auto gateway = gateway_named(source.name);
+  const auto key_began = words.size() == 3 ? parse_number<Nanos>(words[1]) : std::nullopt;
+  if (!gateway || !key_began) return time.ns;
+  for (const MeshTime replaced : replacements_of(*gateway, roster)) {
+    if (replaced.ns > *key_began) time = std::min(time, replaced);
+  }
+  return time.ns;
 }
 
 void find_replaced_units(DeviceId gateway, const std::set<Nanos>& reaches, const Roster& roster,
@@ -116,29 +137,43 @@ MeshTime end_of_service(DeviceId gateway, const Roster& roster) {
   return kAllTime.latest;
 }
 
+/// How far one gateway was read.
+struct Extent {
+  void take(const Provenance& source, const Roster& roster) {
+    const std::string_view word = std::string_view(source.kind).substr(0, source.kind.find(' '));
+    if (is_a_gateway(source) && source.digest) slack = 0;
+    if (word == kLost) reached = idle = 0;
+    if (word == kShort) owed = std::max(owed, time_in(source).ns);
+    if (word == kIdle) idle = std::max(idle, time_in(source).ns);
+    if (word == kReached)
+      reached = std::max(reached.value_or(0), *reaches.insert(time_reached(source, roster)).first);
+  }
+
+  /// No later reading can make up for what is missing at a gateway's end.
+  [[nodiscard]] bool covers(MeshTime end) const {
+    return reached >= end.ns - (idle >= end.ns ? kOldestNote : slack);
+  }
+
+  std::optional<Nanos> reached;
+  std::set<Nanos> reaches;
+  Nanos owed = 0;
+  Nanos idle = 0;
+  Nanos slack = kOldestNote;  ///< Left to a gateway that ended under 0.5, as sealed verdicts rest on it.
+};
+
 void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources,
                          const std::optional<Interval<MeshTime>>& stamping, std::vector<Finding>& findings) {
   std::ranges::move(lines_of_reach(archive), std::back_inserter(sources));
-  std::map<std::string, Nanos> reached;
-  std::map<std::string, Nanos> owed;
-  std::map<std::string, std::set<Nanos>> reaches;
-  for (const Provenance& source : sources) {
-    const std::vector<std::string> words = split_text(source.kind, ' ');
-    if (words[0] == kLost) reached[source.name] = 0;
-    if (words[0] != kReached && words[0] != kShort) continue;
-    Nanos& known = (words[0] == kReached ? reached : owed)[source.name];
-    known = std::max(known, parse_number<Nanos>(words.back()).value_or(0));
-    if (words[0] == kReached) reaches[source.name].insert(parse_number<Nanos>(words.back()).value_or(0));
-  }
+  std::map<std::string, Extent> extents;
+  for (const Provenance& source : sources) extents[source.name].take(source, *archive.roster());
   const std::vector<DeviceId> unread = unread_gateways(sources, *archive.roster());
   for (const DeviceId gateway : gateways_of(*archive.roster())) {
-    const auto until = reached.find(kind_of_source("device", gateway));
-    if (until == reached.end() || std::ranges::count(unread, gateway) > 0) continue;
-    const Nanos time = until->second;
+    const Extent& read = extents[kind_of_source("device", gateway)];
+    if (!read.reached || std::ranges::count(unread, gateway) > 0) continue;
+    const Nanos time = *read.reached;
     const MeshTime left = end_of_service(gateway, *archive.roster());
-    if (time >= owed[until->first] &&
-        (!stamping || time >= std::min(stamping->latest, left).ns - kOldestNote)) {
-      find_replaced_units(gateway, reaches[until->first], *archive.roster(), findings);
+    if (time >= read.owed && (!stamping || time >= stamping->latest.ns - kOldestNote || read.covers(left))) {
+      find_replaced_units(gateway, read.reaches, *archive.roster(), findings);
       continue;
     }
     findings.push_back({.log = kWholeArchive,
@@ -189,17 +224,26 @@ void list_replaced_units(const Archive& archive, const std::map<DeviceId, MeshTi
   }
 }
 
-/// A gateway notes nothing once it is replaced. If its own archive has that update, and went on until then,
-/// it has all that the gateway took.
-MeshTime to_its_end(const Archive& archive, DeviceId gateway, MeshTime time) try {
-  if (!exists(archive.path() / kGatewayFile)) return time;
+/// For an archive that a gateway keeps, or a copy of one. Its notes are by the unit that claims it.
+std::vector<Provenance> lines_of_own_reach(const Archive& archive, DeviceId gateway, MeshTime time) try {
   const RosterPtr own = load_roster(archive.path() / kRosterFile);
+  const std::vector<std::string> claim = split_text(claim_on(archive.path()) + "\n\n", '\n');
+  std::string kind = kReached;
+  for (const KeyTerm& term : gateway < own->size() ? own->keys(gateway) : std::vector<KeyTerm>()) {
+    if (claim[1] == to_hex(term.key))
+      kind = fmt::format("{} {}", kReached, term.began.value_or(TrueTime{}).ns);
+  }
+  // It notes nothing once it is replaced. If it has that update, and went on until then, nothing is missing.
   const std::vector<MeshTime> ends = replacements_of(gateway, *own);
   const auto end =
       std::ranges::find_if(ends, [&](MeshTime each) { return each > time && each - time <= kOldestNote; });
-  return end == ends.end() ? time : *end;
-} catch (const BadInput&) {
-  return time;
+  std::vector<Provenance> lines{line_of_reach(gateway, end == ends.end() ? time : *end, kind)};
+  if (!claim[2].empty() && claim[2] == mark_of_original(archive.path()))
+    lines.push_back(
+        line_of_reach(gateway, {std::min(host_date() - kOldestNote, time.ns) + kOldestNote}, kIdle));
+  return lines;
+} catch (const std::runtime_error&) {
+  return {line_of_reach(gateway, time)};
 }
 
 std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime>& times) {
@@ -217,6 +261,18 @@ std::string notes_with(const Archive& archive, const std::map<DeviceId, MeshTime
 }
 
 }  // namespace
+
+std::string claim_on(const std::filesystem::path& archive) {
+  const std::filesystem::path file = archive / kGatewayFile;
+  return exists(file) && !std::filesystem::is_empty(file) ? std::string(as_text(map_file(file, 256).bytes))
+                                                          : "";
+}
+
+std::string mark_of_original(const std::filesystem::path& archive) {
+  struct stat found {};
+  if (stat((archive / "format").c_str(), &found) != 0) return {};
+  return fmt::format("{} {} {}", found.st_ino, found.st_ctim.tv_sec, found.st_ctim.tv_nsec);
+}
 
 bool was_replaced_since(const Roster& then, const Roster& now, DeviceId gateway) {
   const std::vector<MeshTime> times = replacements_of(gateway, now);
@@ -300,6 +356,10 @@ std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Prov
 
 bool tells_of_reach(const Provenance& source) { return source.kind.starts_with(kReached); }
 
+MeshTime time_in(const Provenance& source) {
+  return {parse_number<Nanos>(source.kind.substr(source.kind.rfind(' ') + 1)).value_or(0)};
+}
+
 bool is_short(const Archive& archive) { return has_notes_beyond(archive, archive.snapshot()->count()); }
 
 bool is_cut_short(const Archive& archive) {
@@ -327,8 +387,7 @@ std::vector<Provenance> lines_of_donors(const Archive& archive, DeviceId self) {
     if (tells_of_reach(source)) unbounded.erase(source.name);
   }
   std::map<DeviceId, MeshTime> times = reach_of(archive);
-  for (const std::string& name : unbounded)
-    times.try_emplace(parse_number<DeviceId>(name.substr(name.rfind(' ') + 1)).value_or(self));
+  for (const std::string& name : unbounded) times.try_emplace(gateway_named(name).value_or(self));
   std::vector<Provenance> lines;
   for (const auto& [gateway, time] : times) {
     if (gateway != self) lines.push_back(line_of_reach(gateway, time));
@@ -341,10 +400,11 @@ std::vector<Provenance> lines_of_reach(const Archive& archive) {
   if (archive.is_behind_its_sources()) lines = lines_of_lost_gateways(archive.sources());
   auto notes = read_notes(std::istringstream(archive.reached()));
   for (const auto& [gateway, time] : reach_of(archive)) {
-    const std::string name = kind_of_source("device", gateway);
     if (const ReachNote& newest = notes[gateway].front(); newest.count > archive.snapshot()->count())
-      lines.push_back(taken_now(fmt::format("{} {}", kShort, newest.time.ns), name));
-    lines.push_back(line_of_reach(gateway, to_its_end(archive, gateway, time)));
+      lines.push_back(line_of_reach(gateway, newest.time, kShort));
+    std::ranges::move(exists(archive.path() / kGatewayFile) ? lines_of_own_reach(archive, gateway, time)
+                                                            : std::vector{line_of_reach(gateway, time)},
+                      std::back_inserter(lines));
   }
   return lines;
 }

@@ -10,6 +10,10 @@ std::vector<DeviceId> gateways_of(const Roster& roster);
 /// Whether any was a gateway's archive or a running device, to which entries come in any order.
 bool is_of_a_running_mine(const std::vector<Provenance>& sources);
 
+/// The lines of its file `gateway`: a number, a key and `mark_of_original`. Empty if no gateway keeps it.
+std::string claim_on(const std::filesystem::path& archive);
+/// No copy of the folder has the same.
+std::string mark_of_original(const std::filesystem::path& archive);
 /// A unit that began under the first roster must then note no more, as that would stand for the new one.
 bool was_replaced_since(const Roster& then, const Roster& now, DeviceId gateway);
 /// A gateway notes in its archive that it is still adding to it, so that an old copy can be told from a quiet
@@ -58,5 +62,7 @@ Provenance line_of(const Lack& lack, const std::string& source);
 std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Provenance>& sources);
 /// It says how far a gateway was read.
 bool tells_of_reach(const Provenance& source);
+/// The one with which such a line's kind ends.
+MeshTime time_in(const Provenance& source);
 
 }  // namespace meshtime::inquiry

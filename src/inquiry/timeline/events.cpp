@@ -110,8 +110,9 @@ class DeviceEvents {
           std::erase_if(receipts, [&](const Receipt& each) { return !verify_receipt(each, roster); });
         }
         verifier_.check_stamp(entry, index);
-        event.timing.witnessing =
-            witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts, roster));
+        event.timing.witnessing = witnessing_of(
+            stamp.answer,
+            corroborate(entry, index, signature->hash, receipts, roster, {}, query_.ended_keys_vouch));
         event.issuer = issuer;
         event.name = issuer_name(entry, roster);
         event.place = whereabouts_.value().of(entry, event.timing.likely());

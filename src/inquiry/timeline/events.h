@@ -28,6 +28,7 @@ struct EventQuery {
   std::string label;             ///< Only stamps whose label holds this text, in any letter case.
   std::size_t most = ~std::size_t{0};
   std::size_t threads = 1;
+  bool ended_keys_vouch = false;  ///< Only to check a bundle of 0.5, in which they did.
 };
 
 struct Events {

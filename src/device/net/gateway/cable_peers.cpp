@@ -19,7 +19,7 @@ constexpr std::size_t kMacBytes = 8;
 void CablePeers::refresh() {
   std::erase_if(peers_, [&](const auto& peer) { return !context_.is_gateway(peer.first); });
   for (DeviceId device = 0; device < context_.roster().size(); ++device) {
-    if (device != context_.self() && context_.is_gateway(device)) peers_.try_emplace(device);
+    if (device != context_.self() && context_.is_gateway(device)) peers_[device].guest_key.reset();
   }
 }
 
@@ -28,8 +28,8 @@ void CablePeers::send(DeviceId to, Topic topic, ByteView body) {
   if (found == peers_.end()) return;
   Other& peer = found->second;
   // During a rotation it may hold either of two keys, so each is tried in turn until it answers.
-  const std::vector<PublicKey> keys =
-      context_.now < peer.in_touch_until ? std::vector<PublicKey>() : context_.live_keys(to);
+  const bool is_settled = context_.now < peer.in_touch_until || (peer.is_guest && peer.guest_key);
+  const std::vector<PublicKey> keys = is_settled ? std::vector<PublicKey>() : context_.live_keys(to);
   if (!keys.empty()) peer.key = keys[static_cast<std::size_t>(context_.now.ns / kPeriod) % keys.size()];
   Writer out;
   out.byte(kCableVersion);
@@ -102,8 +102,11 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   const std::uint8_t version = in.byte();
   const auto found = peers_.find(read_device(in));
   if (version != kCableVersion || found == peers_.end()) return std::nullopt;
-  const auto key =
-      context_.check_mac(found->first, covered, Reader(bytes.last(kMacBytes)).word<std::uint64_t>());
+  Other& peer = found->second;
+  const auto mac = Reader(bytes.last(kMacBytes)).word<std::uint64_t>();
+  const bool is_guest = peer.guest_key && context_.macs.make(*peer.guest_key, covered) == mac;
+  if (!is_guest && !context_.is_gateway(found->first)) return std::nullopt;
+  const auto key = is_guest ? peer.guest_key : context_.check_mac(found->first, covered, mac);
   const auto boot = in.word<BootId>();
   const std::uint64_t seconds = in.varint();
   const auto echoed_boot = in.word<BootId>();
@@ -114,7 +117,6 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   const std::size_t issuers_told = in.varint(kMaxDevices);
   const auto topic = static_cast<Topic>(in.byte());
   if (!key || !in.ok()) return std::nullopt;
-  Other& peer = found->second;
   const bool fresh = echoed_boot == context_.boot() && context_.now - echoed <= kFreshFor;
   if (fresh || context_.now >= peer.in_touch_until) {
     peer.seconds = boot == peer.boot ? std::max(peer.seconds, seconds) : seconds;
@@ -124,6 +126,7 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
       peer.all_issuers.reset();
     }
     peer.key = *key;
+    peer.is_guest = is_guest;
   }
   if (!fresh) {
     // At once, before a replay can change what there is to echo.
@@ -141,13 +144,15 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   peer.edition = its_edition;
   peer.in_touch_until = context_.now + kFreshFor;
   if (topic == Topic::probe) send(found->first, Topic::echo, {});
-  return Heard{found->first, topic, in.rest(), context_.now - echoed};
+  // Those would put a number that this roster may lack before the control room.
+  const bool is_heeded = !is_guest || (topic != Topic::health && topic != Topic::knocks);
+  return Heard{found->first, is_heeded ? topic : Topic::echo, in.rest(), context_.now - echoed};
 }
 
-std::vector<DeviceId> CablePeers::in_touch() const {
+std::vector<DeviceId> CablePeers::in_touch(bool with_guests) const {
   std::vector<DeviceId> devices;
   for (const auto& [device, peer] : peers_) {
-    if (context_.now < peer.in_touch_until) devices.push_back(device);
+    if (context_.now < peer.in_touch_until && (with_guests || !peer.is_guest)) devices.push_back(device);
   }
   return devices;
 }

@@ -39,13 +39,16 @@ class CablePeers {
 
   /// Takes the list of gateways from the roster.
   void refresh();
+  /// Until the next `refresh`, hears a *guest*: a gateway whose key or role is only in a later roster. It is
+  /// served as any other, but not relied on, as no device here could check its word.
+  void introduce(DeviceId gateway, const PublicKey& key) { peers_[gateway].guest_key = key; }
   void send(DeviceId to, Topic topic, ByteView body);
   /// Call once a period. Those out of touch get only a sign of life.
   void tell_all(const std::vector<Bytes>& news);
   /// Takes untrusted bytes. Gives nothing unless they are authentic and fresh.
   std::optional<Heard> hear(ByteView bytes);
 
-  [[nodiscard]] std::vector<DeviceId> in_touch() const;
+  [[nodiscard]] std::vector<DeviceId> in_touch(bool with_guests = false) const;
   /// Names its side of a cut in the cable: 0 while it is in touch with most gateways.
   [[nodiscard]] std::uint8_t side() const;
   /// For how long the last has been silent, of those that have not been heard `since` and may be beyond a cut
@@ -84,6 +87,8 @@ class CablePeers {
  private:
   struct Other {
     PublicKey key{};
+    std::optional<PublicKey> guest_key;
+    bool is_guest = false;  ///< That is the key by which it was last heard.
     BootId boot = 0;
     std::uint64_t seconds = 0;  ///< Its counter, to be echoed.
     bool restarted = false;

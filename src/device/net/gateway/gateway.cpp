@@ -90,7 +90,7 @@ void Gateway::on_health(const Packet& packet) {
 }
 
 void Gateway::greet_peers() {
-  const std::vector<DeviceId> in_touch = peers.in_touch();
+  const std::vector<DeviceId> in_touch = peers.in_touch(true);
   std::erase_if(met_, [&](const auto& each) { return !contains(in_touch, each.first); });
   for (const DeviceId peer : in_touch) {
     const bool restarted = peers.take_restart(peer);
@@ -139,8 +139,9 @@ Advert Gateway::begin_round(Nanos date, const Health& own) {
                 .edition = peers.joint_edition()};
   if (peers.archiving) advert.missing = missing_.next_round(advert.edition);
   side_ = peers.archiving ? peers.side() : 0;
-  if (side_ != 0) advert.later = {0, side_};
-  if (failed) advert.later = {1};
+  const std::uint8_t side = failed && !peers.partner() ? 1 : side_;
+  if (failed || side != 0) advert.later.push_back(failed ? 1 : 0);
+  if (side != 0) advert.later.push_back(side);
   // The chain's start comes from a signature that is never shown, so nobody else can work it out.
   Writer secret;
   secret.raw(bytes_of("meshtime hop chain"));
