@@ -24,11 +24,12 @@ foreach(case IN LISTS cases)
   bug_test(${name} ${case})
 endforeach()
 
-# Each takes several minutes of processor.
+# Each takes several minutes of processor. CTest starts one that needs two places only when the rest have run out.
 set_tests_properties(bug_sixty_on_sixteen_seeds bug_fifty_on_four_seeds bug_stamps_in_a_full_room
   bug_rivals_at_a_start bug_thin_district_starts bug_power_cut_in_a_room bug_first_rate_with_no_second_datum
   bug_liars_on_channels bug_clock_faults_on_channels bug_loss_in_a_hand_over bug_squatter_in_a_datum_of_three
-  PROPERTIES COST 400)
+  bug_sixty_in_a_burst bug_busy_after_a_blackout bug_busy_packed_room_reaches_the_archive bug_clear_beside_a_fall
+  PROPERTIES COST 400 PROCESSORS 1)
 # Each waits for over five minutes.
 set_tests_properties(bug_alarm_behind_a_fall_never_alerts bug_attaching_a_day_takes_all_later_days
   bug_blackout_of_an_hour_stays_wide bug_cut_off_pair_loses_its_group bug_dead_devices_stamps_are_not_refilled
