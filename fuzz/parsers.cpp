@@ -221,7 +221,7 @@ void records(ByteView input) {
   brief_forms(input);
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
   if (WaitingTrails trails; trails.inherit(input))
-    ensure(WaitingTrails().inherit(trails.row()), "unsigned trails outlast a second power cut");
+    ensure(WaitingTrails().inherit(trails.row({})), "unsigned trails outlast a second power cut");
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);
   if (const auto head = decode_head({NoteKind::head, {input.begin(), input.end()}}))
