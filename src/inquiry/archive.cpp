@@ -100,11 +100,41 @@ std::uint64_t count_in_sources(const fs::path& path) {
              : 0;
 }
 
+/// A backup has all that was listed when it last read this archive in full. Order matters, so those that are
+/// missing go where the damage is, if they are enough to fill it.
+void mend_sources(std::vector<Provenance>& all, const std::vector<Provenance>& taken, const fs::path& path) {
+  const auto is_damaged = [](const Provenance& line) { return line.kind.empty(); };
+  auto first = std::ranges::find_if(all, is_damaged);
+  if (first == all.end()) return;
+  const std::string own_name = fs::canonical(path);
+  const auto backed_up = std::find_if(taken.rbegin(), taken.rend(), [&](const Provenance& line) {
+                           return line.kind == "archive" && line.name == own_name && line.problem.empty();
+                         }).base();
+  for (; first != all.end(); first = std::find_if(first, all.end(), is_damaged)) {
+    const auto end = std::find_if_not(first, all.end(), is_damaged);
+    const std::set<Provenance> listed(all.begin(), all.end());
+    std::vector<Provenance> missing(taken.begin(),
+                                    end == all.end() ? backed_up : std::find(taken.begin(), backed_up, *end));
+    std::erase_if(missing, [&](const Provenance& line) { return listed.contains(line) || is_damaged(line); });
+    std::size_t hole = 0;
+    std::size_t filled = first == all.begin() ? fmt::formatted_size("{}{}\n", kCountMark, UINT64_MAX) : 0;
+    for (auto line = first; line != end; ++line) hole += line->name.size() + 1;
+    for (const Provenance& line : missing) filled += to_line(line).size() + 1;
+    // That reading's own line was never here.
+    if (!missing.empty() && missing.back() == *std::prev(backed_up))
+      filled -= to_line(missing.back()).size() + 1;
+    first = filled < hole || backed_up == taken.begin()
+                ? end
+                : all.insert(all.erase(first, end), missing.begin(), missing.end());
+  }
+}
+
 /// With no `count`, the lines tell of a loss, after which the earlier ones promise nothing.
 void add_sources_to(const fs::path& path, const std::vector<Provenance>& taken,
                     std::optional<std::uint64_t> count = std::nullopt) {
   const auto alone = lock_file(path / kLockFile);
   std::vector<Provenance> all = sources_in(path);
+  mend_sources(all, taken, path);
   all.insert(all.end(), taken.begin(), taken.end());
   std::set<std::string> listed;
   std::string text;

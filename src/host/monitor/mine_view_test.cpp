@@ -165,6 +165,14 @@ TEST_F(MineViewTest, AVehicleIsNotDeadForHavingDrivenOnWhileReportsGoAstray) {
   EXPECT_EQ(view().with_problem[0], 1);
 }
 
+TEST_F(MineViewTest, DISABLED_AVehicleThatANeighbourStillHearsIsNotDead) {
+  update(authority.enrol(*roster, std::array{RosterEntry{.key = test_key(9).public_key, .vehicle = true}}));
+  report.devices.push_back({6, 4, 130 * kSecond, report.devices[0].health, {0}});
+  report.devices[0].health.lost = {6};
+  report.devices[3].neighbours = {6};
+  EXPECT_EQ(view().with_problem[0], 0) << "a vehicle that has driven on is called dead";
+}
+
 TEST_F(MineViewTest, AnotherGatewaysWordYieldsOnlyToAllTheNeighbours) {
   for (const DeviceId neighbour : {0U, 1U}) {
     report.devices[neighbour].gateway = 0;

@@ -20,7 +20,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// How far one archive has taken another. It holds for as long as both have only grown.
+/// How far one archive has taken another. It holds for as long as both have only grown, and no merge of
+/// rosters has made sound what had to be refused.
 class Progress {
  public:
   Progress(const Archive& ours, const Archive& other)
@@ -33,7 +34,7 @@ class Progress {
     const std::vector<std::string> lines = split_text(as_text(map_file(file_, 4096).bytes), '\n');
     const auto cursor = [&](std::size_t line) { return archive::parse_cursor(lines.at(line)).value(); };
     const archive::SnapshotPtr ours = ours_.snapshot();
-    if (lines.at(0) != theirs_->edition() || lines.at(2) != ours->edition() || !ours->knows(cursor(3)) ||
+    if (lines.at(0) != theirs_->edition() || lines.at(2) != edition_of(*ours) || !ours->knows(cursor(3)) ||
         theirs_->retired().end() > cursor(1).count || !theirs_->knows(cursor(1)))
       return std::nullopt;
     return cursor(1);
@@ -44,12 +45,16 @@ class Progress {
   void save() const {
     const archive::SnapshotPtr ours = ours_.snapshot();
     const std::string text = fmt::format("{}\n{}\n{}\n{}\n", theirs_->edition(), to_string(theirs_->cursor()),
-                                         ours->edition(), to_string(ours->cursor()));
+                                         edition_of(*ours), to_string(ours->cursor()));
     make_folder(file_.parent_path(), Owner::of_parent);
     publish_file(file_, bytes_of(text), Publish::replace);
   }
 
  private:
+  [[nodiscard]] std::string edition_of(const archive::Snapshot& ours) const {
+    return ours.edition() + std::string(ours_.roster()->branches().size(), '+');
+  }
+
   const Archive& ours_;
   archive::SnapshotPtr theirs_;
   fs::path file_;
@@ -165,19 +170,31 @@ void secure(Intake& intake, const Archive& other, const archive::Segment& segmen
   }
 }
 
-/// A backup's lines are ours already, from before a loss made them void. So those that hold are said anew.
-void say_reach_again(const Archive& ours, std::vector<Provenance>& lines) {
-  const std::vector<Provenance> listed = ours.sources();
-  if (std::ranges::count(listed, "lost", &Provenance::kind) == 0) return;
-  std::map<std::string, Provenance> furthest;
-  for (const Provenance& line : lines) {
-    if (line.kind == "lost") furthest.erase(line.name);
-    if (!tells_of_reach(line)) continue;
-    if (Provenance& known = furthest.try_emplace(line.name, line).first->second;
-        time_in(known) < time_in(line))
-      known = line;
+/// For each gateway, the lines that say how far it was read, and that no loss has made void.
+void say_furthest(const std::vector<Provenance>& listed, std::vector<Provenance>& said) {
+  std::map<std::string, std::map<bool, Provenance>> furthest;
+  for (const Provenance& line : listed) {
+    if (tells_of_loss(line)) furthest.erase(line.name);
+    if (!tells_of_reach(line) && !tells_of_idling(line)) continue;
+    Provenance& known = furthest[line.name].try_emplace(tells_of_reach(line), line).first->second;
+    if (time_in(known) < time_in(line)) known = line;
   }
-  for (const auto& [name, line] : furthest) lines.push_back(taken_now(line.kind, name));
+  for (const auto& [name, lines] : furthest) {
+    for (const auto& [is_reach, line] : lines) said.push_back(taken_now(line.kind, name));
+  }
+}
+
+/// A loss makes all earlier lines void, but only one of the two archives has suffered it. So the other's are
+/// said anew.
+void say_reach_again(const Archive& ours, std::vector<Provenance>& lines, bool has_all_theirs) {
+  const std::vector<Provenance> listed = ours.sources();
+  const auto is_new_loss = [&](const Provenance& line) {
+    return tells_of_loss(line) && std::ranges::count(listed, line) == 0;
+  };
+  std::vector<Provenance> said;
+  if (std::ranges::any_of(lines, is_new_loss)) say_furthest(listed, said);
+  if (has_all_theirs && std::ranges::any_of(listed, tells_of_loss)) say_furthest(lines, said);
+  std::ranges::move(said, std::back_inserter(lines));
 }
 
 /// What its seals cover and it lacks was not read either.
@@ -251,7 +268,7 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
     problems.push_back(hold_against_seals(other, threads, itself.digest));
   std::erase(problems, "");
   if (!problems.empty()) itself.problem = problems[0];
-  if (problems.empty()) say_reach_again(intake.archive(), lines);
+  say_reach_again(intake.archive(), lines, problems.empty());
   if (problems.empty() && other.is_large()) progress.save();
   lines.push_back(std::move(itself));
   return lines;

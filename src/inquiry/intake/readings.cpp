@@ -356,6 +356,10 @@ std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Prov
 
 bool tells_of_reach(const Provenance& source) { return source.kind.starts_with(kReached); }
 
+bool tells_of_idling(const Provenance& source) { return source.kind.starts_with(kIdle); }
+
+bool tells_of_loss(const Provenance& source) { return source.kind == kLost; }
+
 MeshTime time_in(const Provenance& source) {
   return {parse_number<Nanos>(source.kind.substr(source.kind.rfind(' ') + 1)).value_or(0)};
 }

@@ -62,6 +62,10 @@ Provenance line_of(const Lack& lack, const std::string& source);
 std::optional<Lack> lack_behind(const Provenance& failed, const std::vector<Provenance>& sources);
 /// It says how far a gateway was read.
 bool tells_of_reach(const Provenance& source);
+/// It says that a gateway's own archive was found with nothing newer.
+bool tells_of_idling(const Provenance& source);
+/// It makes both kinds void, for one gateway.
+bool tells_of_loss(const Provenance& source);
 /// The one with which such a line's kind ends.
 MeshTime time_in(const Provenance& source);
 
