@@ -104,28 +104,24 @@ std::uint64_t count_in_sources(const fs::path& path) {
 /// missing go where the damage is, if they are enough to fill it.
 void mend_sources(std::vector<Provenance>& all, const std::vector<Provenance>& taken, const fs::path& path) {
   const auto is_damaged = [](const Provenance& line) { return line.kind.empty(); };
-  auto first = std::ranges::find_if(all, is_damaged);
-  if (first == all.end()) return;
-  const std::string own_name = fs::canonical(path);
-  const auto backed_up = std::find_if(taken.rbegin(), taken.rend(), [&](const Provenance& line) {
-                           return line.kind == "archive" && line.name == own_name && line.problem.empty();
-                         }).base();
-  for (; first != all.end(); first = std::find_if(first, all.end(), is_damaged)) {
+  const auto is_a_backups_own = [name = fs::canonical(path).string()](const Provenance& line) {
+    return line.kind == "archive" && line.name == name && line.problem.empty();
+  };
+  const auto backed_up = std::find_if(taken.rbegin(), taken.rend(), is_a_backups_own).base();
+  if (backed_up == taken.begin()) return;
+  for (auto first = all.begin(); (first = std::find_if(first, all.end(), is_damaged)) != all.end();) {
     const auto end = std::find_if_not(first, all.end(), is_damaged);
-    const std::set<Provenance> listed(all.begin(), all.end());
-    std::vector<Provenance> missing(taken.begin(),
-                                    end == all.end() ? backed_up : std::find(taken.begin(), backed_up, *end));
-    std::erase_if(missing, [&](const Provenance& line) { return listed.contains(line) || is_damaged(line); });
+    const auto from =
+        first == all.begin() ? taken.begin() : std::find(taken.begin(), backed_up, *std::prev(first));
+    std::vector missing(from, end == all.end() ? backed_up : std::find(from, backed_up, *end));
+    const std::set<Provenance> earlier(all.begin(), first);
+    std::erase_if(missing,
+                  [&](const Provenance& line) { return earlier.contains(line) || is_damaged(line); });
     std::size_t hole = 0;
     std::size_t filled = first == all.begin() ? fmt::formatted_size("{}{}\n", kCountMark, UINT64_MAX) : 0;
-    for (auto line = first; line != end; ++line) hole += line->name.size() + 1;
-    for (const Provenance& line : missing) filled += to_line(line).size() + 1;
-    // That reading's own line was never here.
-    if (!missing.empty() && missing.back() == *std::prev(backed_up))
-      filled -= to_line(missing.back()).size() + 1;
-    first = filled < hole || backed_up == taken.begin()
-                ? end
-                : all.insert(all.erase(first, end), missing.begin(), missing.end());
+    for (const Provenance& line : std::span(first, end)) hole += line.name.size();
+    for (const Provenance& line : missing) filled += is_a_backups_own(line) ? 0 : to_line(line).size() + 1;
+    first = filled < hole ? end : all.insert(all.erase(first, end), missing.begin(), missing.end());
   }
 }
 

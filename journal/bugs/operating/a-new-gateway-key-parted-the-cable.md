@@ -22,4 +22,4 @@ Sending alarms and rosters with no MAC at all was weighed. An address that is no
 
 ## Cost
 
-A new kind of datagram, which 0.5 passes over. If a reseat, an era or a fork lies between the far side's roster and the new key, the two still wait for the radio.
+A new kind of datagram, which 0.5 passes over. If a reseat, an era or a fork lies between the far side's roster and the new key, see [O740](o740-new-key-after-a-reseat.md).

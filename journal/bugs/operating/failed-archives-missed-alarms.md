@@ -16,7 +16,7 @@ It answers an alarm with a statement under its MAC, which lists no log. A device
 
 A second tester (a model) broke the first version in three ways. An alarm that the gateway had archived before it failed was owed for ever, in empty requests. A shown alarm stood before those of other logs. And a gateway that restarted on a full disk was not told again, as it now is when its edition changes.
 
-With two sound gateways in reach, relays do not pass a failed one's advert on. That is O741.
+With two sound gateways in reach, relays still did not pass a failed one's advert on: see [O741](o741-failed-archive-of-three.md).
 
 ## Test
 

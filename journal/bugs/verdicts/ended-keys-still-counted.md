@@ -12,7 +12,7 @@ An issuer chooses the roster that it names, so with two discarded units it can s
 
 ## Fix
 
-`verify` and the second verifier add a caution if two holders' keys ended over 600 s before the stamp's date. The verdict cannot change: devices that are retired while they work on behind a fall make just the same record. The timeline has no such caution, as its cells are fixed by the bundles that exist. Revoking both units takes the pair away everywhere.
+Two holders whose keys both ended over 600 s before the stamp's date are no pair, in `verify`, the timeline and the second verifier. The stamp is then its issuer's word. At first that was only a caution, since devices that are retired while they work on behind a fall make just the same record. But what cannot be told from a forgery must not be called vouched for. Such receipts still contradict, so no finding or root changes, and bundles of 0.5 are checked by their own rule.
 
 Revocation lists are obeyed as section 4 of RFC 3161 says.
 
@@ -24,4 +24,4 @@ Evidence still accepts ended keys. It is the issuer's own account, and a liar ne
 
 ## Cost
 
-With no anchor, a mine whose time is far ahead of the authority's can get the caution on sound records.
+With no anchor, a mine whose time is far ahead of the authority's can lose the vouching of sound records when it retires their holders.

@@ -11,5 +11,3 @@ Found by an independent tester of the manual's admissions (a model).
 It stays open for a consumer that reads before the first try arrives. An emptied device whose holders are off looks like one that never saw the key, so nothing in reach differs. A caution on every keyed stamp after a start would be false nearly always. A saved capture prevents it.
 
 **Test.** `tests/bugs/suspects/stream_keeps_the_retrys_time.py`, and `follower_gets_a_retry_first.py` for the rest.
-
-V702 is open too: an index of 0.5 lists no later tries. It is not made again, as it alone knows the tries that 0.5 has retired.
