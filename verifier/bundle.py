@@ -133,6 +133,7 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     WRITERS_LIST_ENDS.set(page.leap_list_ends)
     require(max(page.version, 2) > excerpt.manifest.version, "the pages are of an earlier version than the manifest")
     excerpt.roster.mesh_time_dates = page.version < 3
+    excerpt.roster.names_show_marks = page.version < 5
     if page.version < 3:
         excerpt.disorder = 120 * SECOND
     evidence = Evidence(excerpt, page.version, voided_places(text("audit.txt")))

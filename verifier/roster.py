@@ -171,6 +171,7 @@ class Roster:
     devices: list[Device] = field(default_factory=list)
     seatings: list[Seating] = field(default_factory=list)
     mesh_time_dates: bool = False
+    names_show_marks: bool = False  # Up to 0.5, only the control characters of ASCII were hidden.
     """A bundle of version 2 or less held any mesh time against the authority's dates, as if it were true time."""
     branches: list["Roster"] = field(default_factory=list)
     """Those that it has merged, and those that they had."""
@@ -208,8 +209,13 @@ class Roster:
                 f"device {number} is not in the roster")
         return self.devices[number]
 
+    def _described(self, number: int, name: str) -> str:
+        marks = "" if self.names_show_marks else r"\x80-\x9f\u2028-\u202e\u2066-\u2069"
+        name = re.sub(rf"[\0-\x1f\x7f{marks}]", "?", name)
+        return f"device {number} ({name})" if name else f"device {number}"
+
     def describe(self, number: int) -> str:
-        return _described(number, self.device(number, self.version).name)
+        return self._described(number, self.device(number, self.version).name)
 
     def holders(self, number: int) -> set[int]:
         """The device of that number, and any that had it on a merged branch, by the numbers that they have now."""
@@ -220,7 +226,7 @@ class Roster:
         """Also names any device that had the number on a merged branch."""
         holders = self.holders(number)
         names = (self.devices[each].name or f"device {each}" for each in sorted(holders))
-        return _described(number, " or ".join(names)) if len(holders) > 1 else self.describe(number)
+        return self._described(number, " or ".join(names)) if len(holders) > 1 else self.describe(number)
 
     def seating(self, number: int, version: int) -> Seating:
         require(number < len(self.seatings) and self.seatings[number].since <= version,
@@ -231,11 +237,6 @@ class Roster:
         """Any key that the device had held by that version will do."""
         keys = (key.public for key in self.device(number, version).keys if key.since <= version)
         require(signed_by(keys, message, signature), f"a signature in the evidence is not device {number}'s")
-
-
-def _described(number: int, name: str) -> str:
-    name = re.sub(r"[\0-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]", "?", name)
-    return f"device {number} ({name})" if name else f"device {number}"
 
 
 def _text(padded: bytes) -> str:

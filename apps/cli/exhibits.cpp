@@ -45,6 +45,26 @@ Interval<MeshTime> span_around(const VerifiedRecord& record, Nanos within, const
   return {std::max(when->earliest - within, MeshTime{}), std::min(when->latest + within, MeshTime{kMaxTime})};
 }
 
+/// Whether the archive has lost something in which a neighbour may have accused the issuer.
+bool may_lack_flags(const VerifiedRecord& record, const inquiry::Judge& judge) {
+  const inquiry::Archive& archive = judge.archive();
+  if (archive.excerpt()) return false;
+  const archive::SnapshotPtr files = archive.snapshot();
+  if (!files->losses().empty()) return true;
+  const auto was_harmed = [](const auto& each) {
+    return each->health().damaged || each->cover().mendings > 0;
+  };
+  if (files->holes().empty() && std::ranges::none_of(files->segments, was_harmed)) return false;
+  std::vector<DeviceId> neighbours = archive.roster()->links(record.entry.log.device);
+  if (neighbours.empty()) neighbours = archive.devices();
+  return std::ranges::any_of(neighbours, [&](DeviceId device) {
+    const inquiry::Dossier dossier = judge.dossier(device, false);
+    return std::ranges::any_of(dossier.findings(), [](const inquiry::Finding& each) {
+      return inquiry::is_loss(each.kind) && (each.log.boot == 0 || each.log.stream != Stream::stamps);
+    });
+  });
+}
+
 }  // namespace
 
 std::vector<Parameter> with_trust(std::vector<Parameter> parameters) {
@@ -223,6 +243,9 @@ inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
     judgement.add(dispute, !dispute.empty());
     judgement.add(record.corroboration.lateness(), false);
   }
+  if (judge_ && !judgement.in_doubt && may_lack_flags(record, *judge_))
+    judgement.add("the archive is damaged, so a flag on its issuer may be missing: see `meshtime audit`",
+                  false);
   const inquiry::Whereabouts whereabouts(*roster_, record.entry.log.device);
   judgement.add(whereabouts.caution(record.entry, best_answer(record)), false);
   if (const auto tries = tries_of(record.id())) tries->add_to(judgement, record.id());

@@ -215,6 +215,8 @@ void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_
   require_same(*archive_.snapshot());
   keep_roster(std::move(haul.roster), reading.gateway);
   if (!is_live(*roster(), reading.gateway, sender)) throw std::runtime_error("its key has ended");
+  // It reads a gateway again after a loss, and its disk may hold only the days that it keeps.
+  if (!reading.at_end || is_for_a_gap) inquiry::drop_shelved(archive_, haul.packs);
   if (!haul.packs.empty() || !haul.tries.empty()) {
     const Turns one(turns_, queue_, 1);
     // First, so that no consumer gets a retry without them.

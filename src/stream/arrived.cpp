@@ -6,6 +6,7 @@
 #include "inquiry/intake/absent.h"
 #include "inquiry/names.h"
 #include "inquiry/order.h"
+#include "inquiry/timeline/start_order.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::stream {
@@ -19,7 +20,8 @@ std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Ros
     Arrived& each = stamps.emplace_back(Arrived{.id = {entry.log, entry.seq, stamps.size()},
                                                 .issuer = inquiry::issuer_now(entry, roster),
                                                 .stamp = stamp});
-    each.has_capture = capture_of(entry, each.id.index).has_value();
+    const auto capture = capture_of(entry, each.id.index);
+    each.start = capture ? capture->boot : entry.log.boot;
     try {
       if (!signature) signature = covers.check_entry(verifier, entry);
       verifier.check_stamp(entry, each.id.index);
@@ -70,6 +72,16 @@ std::uint64_t left_out(const archive::Snapshot& files, RangeSet counts) {
       counts.remove({segment->end_of_stamps(), segment->name().end});
   }
   return counts.count();
+}
+
+bool came_first(const Arrived& one, const Arrived& other, inquiry::StartOrder& starts) {
+  std::set<StampId> read;
+  if (one.start != other.start)
+    return starts.is_before({one.start, one.id.seq, {one.stamp.answer}},
+                            {other.start, other.id.seq, {other.stamp.answer}}, read);
+  return inquiry::compare({.device = 0, .answer = one.stamp.answer},
+                          {.device = 1, .answer = other.stamp.answer})
+             .order == inquiry::Order::before;
 }
 
 }  // namespace
@@ -128,21 +140,33 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
 void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& rival,
                 Arrived& event) {
   if (rival.log == event.id.log && rival >= event.id) return;
-  const auto entry = archive.volume(rival.log.device).entry(rival.log, rival.seq);
-  if (entry) {
+  // Another consumer may have entered one that is newer than this one's view.
+  archive::Volume theirs(archive.store().snapshot(), rival.log.device, archive.roster());
+  std::string how = " is not in this archive, and may have come first";
+  if (const auto entry = theirs.entry(rival.log, rival.seq)) {
     Verifier verifier(archive.roster());
-    const auto is_earlier_try = [&](const Arrived& each) {
-      return each.id == rival && !each.in_doubt && each.issuer == event.issuer &&
-             std::ranges::find_first_of(each.names, event.names) != each.names.end() &&
-             inquiry::compare({.device = 0, .answer = each.stamp.answer},
-                              {.device = 1, .answer = event.stamp.answer})
-                     .order == inquiry::Order::before;
+    const auto stamp_at = [&](const Entry& each, std::size_t index) {
+      return stamps_of(each, verifier, *archive.roster(), covers).at(index);
     };
-    if (std::ranges::none_of(stamps_of(*entry, verifier, *archive.roster(), covers), is_earlier_try)) return;
+    if (rival.index >= entry->stamps.size()) return;
+    const Arrived other = stamp_at(*entry, rival.index);
+    if (other.in_doubt || other.issuer != event.issuer ||
+        std::ranges::find_first_of(other.names, event.names) == other.names.end())
+      return;
+    archive::Volume ours = archive.volume(event.id.log.device);
+    inquiry::StartOrder starts(
+        {{rival.log, &theirs}, {event.id.log, &ours}},
+        [&](const Entry& each, std::size_t index) { return !stamp_at(each, index).in_doubt; });
+    if (came_first(other, event, starts)) {
+      how = " came first";
+    } else if (other.start != event.start && !came_first(event, other, starts)) {
+      how = " cannot be ordered against it, and may have come first";
+    } else {
+      return;
+    }
   }
-  event.in_doubt = event.in_doubt || !event.has_capture;
-  event.caution += (event.caution.empty() ? "its try " : "; its try ") + to_string(rival) +
-                   (entry ? " came first" : " is not in this archive, and may have come first");
+  event.in_doubt = event.in_doubt || event.start == event.id.log.boot;
+  event.caution += (event.caution.empty() ? "its try " : "; its try ") + to_string(rival) + how;
 }
 
 }  // namespace meshtime::stream

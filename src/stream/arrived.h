@@ -14,7 +14,7 @@ struct Arrived {
   Stamp stamp;          ///< Its answer is empty if its evidence does not bear that out.
   std::string caution;
   bool in_doubt = false;
-  bool has_capture = false;      ///< Of an earlier start, so its time is the event's, or it has none.
+  BootId start = 0;              ///< That in which it was made, or the earlier one whose capture it signs.
   bool is_fork = false;          ///< Another entry came first under the same id.
   std::vector<EventName> names;  ///< By its retry keys, if it is soundly signed.
 };

@@ -7,6 +7,7 @@
 #include "archive/proof.h"
 #include "common/base/error.h"
 #include "inquiry/intake/absent.h"
+#include "inquiry/intake/retirement.h"
 #include "inquiry/trace/trail_book.h"
 #include "verify/verify.h"
 
@@ -102,7 +103,18 @@ class Intake::Merge {
 
   [[nodiscard]] bool has_refused() const { return has_refused_; }
 
-  void pass_over(const archive::Places& places) { done_ = passed_over_ = places; }
+  /// Accusations and a journal's end outlast their segment, in a later file that may have lost them.
+  void pass_over(const archive::Places& retired) {
+    passed_over_ = retired;
+    for (const auto& [log, places] : retired) {
+      if (log.stream == Stream::stamps || places.empty()) continue;
+      passed_over_[log].remove({places.end() - 1, places.end()});
+      source_.walk(log, places, {.on_entry = [&](const Entry& entry) {
+                     if (outlasts_retiring(entry)) passed_over_[entry.log].remove({entry.seq, entry.seq + 1});
+                   }});
+    }
+    done_ = passed_over_;
+  }
 
   /// With their receipts, and none twice.
   void take_entries(const LogId& log, const RangeSet& wanted) {

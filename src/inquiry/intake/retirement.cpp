@@ -4,6 +4,7 @@
 
 #include "archive/draft.h"
 #include "archive/holdings.h"
+#include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "common/utc/utc.h"
@@ -155,6 +156,29 @@ archive::Places retired_places(const archive::Snapshot& files) {
     if (segment->is_retired()) segment->add_entries_to(places);
   }
   return places;
+}
+
+bool outlasts_retiring(const Entry& entry) { return undigested_summary_of(entry).always; }
+
+void drop_shelved(const Archive& archive, std::vector<archive::Items>& packs) {
+  const archive::SnapshotPtr files = archive.snapshot();
+  const auto stays = [](const archive::Item& item) {
+    const auto entry =
+        archive::log_in(item.key).stream == Stream::stamps ? std::nullopt : archive::entry_of(item);
+    return entry && outlasts_retiring(*entry);
+  };
+  std::erase_if(packs, [&](const archive::Items& pack) {
+    const auto first = parse_place(pack.front().key);
+    if (!first) return false;
+    const archive::Places start{{first->log, RangeSet(first->seq, first->seq + 1)}};
+    const auto has_retired = [&](const auto& each) { return each->is_retired() && each->bears_on(start); };
+    try {
+      return std::ranges::any_of(files->segments, has_retired) && std::ranges::none_of(pack, stays) &&
+             archive::proves_all(archive.upkeep(), {pack});
+    } catch (const std::runtime_error&) {
+      return false;  // A shelf that fails must not hold up a mirror.
+    }
+  });
 }
 
 archive::Places lacking(const Archive& archive, archive::Places places) {

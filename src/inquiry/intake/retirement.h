@@ -36,6 +36,10 @@ Retired attach(const Archive& archive, const std::filesystem::path& from, Interv
 
 /// Those of the entries in retired segments.
 archive::Places retired_places(const archive::Snapshot& files);
+/// It bears on all times, so the archive repeats it when its segment is retired.
+bool outlasts_retiring(const Entry& entry);
+/// Drops those of a source's packs that the archive has retired, and can read back from where they went.
+void drop_shelved(const Archive& archive, std::vector<archive::Items>& packs);
 /// By its lists, retired ones included. Nothing may be given up on that: see archive/proof.h.
 [[nodiscard]] archive::Places lacking(const Archive& archive, archive::Places places);
 

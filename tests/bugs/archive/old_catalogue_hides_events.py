@@ -20,25 +20,27 @@ def case(folder: Path) -> None:
     mine.settle()
     first = grow_to(mine, 100_000)[0]
     uploaded(mine, "the last before the backup")
-    quiet_until = time.monotonic() + 260
     text("segments", "mend", kept)
     text("collect", archive, kept, "--keep-days", 0)
+    # Journals go on arriving until then, and none of the backup's may bear on the accident.
+    quiet_until = time.monotonic() + 260
     must("cp", "-a", archive, backup)
     own_cache(auditor)
     assert first in timeline(archive, "--around", first, "--within-s", 1)[1]
 
     own_cache(operator)
     time.sleep(max(0.0, quiet_until - time.monotonic()))
-    began = int(time.time())
-    accident = {mine.stamp(device, f"accident {each}")[0].id for device in range(6) for each in range(10)}
-    span = ["--from", f"@{began - 2}", "--to", f"@{int(time.time()) + 2}"]
+    stamps = [mine.stamp(device, f"accident {each}")[0] for device in range(6) for each in range(10)]
+    accident, times = {each.id for each in stamps}, [each.answer.time_ns or 0 for each in stamps]
+    span = ["--from", min(times) - 2 * 10**9, "--to", max(times) + 2 * 10**9]
     uploaded(mine, "after the accident")
     shutil.rmtree(archive)
     command("collect", archive, kept)
     text("collect", archive, backup, kept)
     text("segments", "retire", archive, shelf, "--keep-days", 0)
     text("segments", "attach", archive, shelf, *span)
-    assert set(states(archive)[1:]) == {"retired"} and accident <= timeline(archive, *span)[1]
+    assert set(states(archive)[1:]) == {"retired"}, (span, text("segments", "list", archive))
+    require(accident <= timeline(archive, *span)[1], "`attach` leaves out some of the accident")
 
     if CONTROL:
         shutil.rmtree(auditor)
