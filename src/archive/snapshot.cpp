@@ -110,7 +110,18 @@ std::vector<Arrival> Snapshot::arrivals_after(const Cursor& cursor) const {
 
 Places Snapshot::touched_since(const Cursor& cursor) const {
   require_known(*this, cursor);
-  return touched_by({cursor.count, count()});
+  Places places = touched_by({cursor.count, count()});
+  // The damage may have taken arrivals, and left their items.
+  for (const auto& segment : segments) {
+    if (segment->name().end <= cursor.count || !segment->health().damaged) continue;
+    segment->each_run([&](const Run& run) {
+      const auto first = Arrival{.key = run.first_key}.place();
+      const auto last = Arrival{.key = run.last_key}.place();
+      RangeSet& touched = places[log_in(run.first_key)];
+      if (first && last && first <= last) touched.add({*first, *last + 1});
+    });
+  }
+  return places;
 }
 
 RangeSet Snapshot::retired() const {

@@ -34,7 +34,8 @@ void put_text(Database& index, Bytes key, const std::string& text) {
 }
 
 bool has_keys(const Batch& batch) {
-  return !std::ranges::all_of(batch.stamps, [](const Arrived& each) { return each.names.empty(); });
+  return !batch.absent.empty() ||
+         !std::ranges::all_of(batch.stamps, [](const Arrived& each) { return each.names.empty(); });
 }
 
 Bytes key_of(DeviceId issuer, const EventName& name) {
