@@ -110,18 +110,7 @@ std::vector<Arrival> Snapshot::arrivals_after(const Cursor& cursor) const {
 
 Places Snapshot::touched_since(const Cursor& cursor) const {
   require_known(*this, cursor);
-  Places places = touched_by({cursor.count, count()});
-  // The damage may have taken arrivals, and left their items.
-  for (const auto& segment : segments) {
-    if (segment->name().end <= cursor.count || !segment->health().damaged) continue;
-    segment->each_run([&](const Run& run) {
-      const auto first = Arrival{.key = run.first_key}.place();
-      const auto last = Arrival{.key = run.last_key}.place();
-      RangeSet& touched = places[log_in(run.first_key)];
-      if (first && last && first <= last) touched.add({*first, *last + 1});
-    });
-  }
-  return places;
+  return touched_by({cursor.count, count()});
 }
 
 RangeSet Snapshot::retired() const {
@@ -135,14 +124,27 @@ RangeSet Snapshot::retired() const {
 Places Snapshot::touched_by(RangeSet::Range counts, bool with_repeats) const {
   Places places;
   const std::uint64_t end = counts.end;
+  RangeSet unseen(counts);
   for (auto some = next_arrivals(counts.first, end, kArrivalsAtOnce);
        !some.empty() && some[0].cursor.count <= end;
        some = next_arrivals(some.back().cursor.count, end, kArrivalsAtOnce)) {
     for (const Arrival& arrival : some) {
+      unseen.remove({arrival.cursor.count - 1, arrival.cursor.count});
       if (arrival.is_repeat() && !with_repeats) continue;
       RangeSet& touched = places[arrival.log()];
       if (const auto seq = arrival.place()) touched.add({*seq, *seq + 1});
     }
+  }
+  // Damage may have taken arrivals, and left their items.
+  for (const auto& segment : segments) {
+    if ((unseen & RangeSet(segment->name().first, segment->name().end)).empty() || !segment->health().damaged)
+      continue;
+    segment->each_run([&](const Run& run) {
+      const auto first = Arrival{.key = run.first_key}.place();
+      const auto last = Arrival{.key = run.last_key}.place();
+      RangeSet& touched = places[log_in(run.first_key)];
+      if (first && last && first <= last) touched.add({*first, *last + 1});
+    });
   }
   return places;
 }
