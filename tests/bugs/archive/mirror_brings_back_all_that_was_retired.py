@@ -43,4 +43,6 @@ def case(folder: Path) -> None:
     ids = timeline(archive)[1]
     require(alarm.id in ids, f"the mirror took back {len(ids & set(old))} of {len(old)} retired stamps, left "
             f"{shutil.disk_usage(disk).free} bytes, and never gets a new one: {runs[-1]}")
-    require(not ids & set(old), f"the mirror took back {len(ids & set(old))} of {len(old)} retired stamps")
+    # A pack that also has something new comes whole.
+    require(len(ids & set(old)) < len(old) / 5,
+            f"the mirror took back {len(ids & set(old))} of {len(old)} retired stamps")

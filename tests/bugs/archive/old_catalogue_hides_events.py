@@ -20,10 +20,9 @@ def case(folder: Path) -> None:
     mine.settle()
     first = grow_to(mine, 100_000)[0]
     uploaded(mine, "the last before the backup")
+    quiet_until = time.monotonic() + 260
     text("segments", "mend", kept)
     text("collect", archive, kept, "--keep-days", 0)
-    # Journals go on arriving until then, and none of the backup's may bear on the accident.
-    quiet_until = time.monotonic() + 260
     must("cp", "-a", archive, backup)
     own_cache(auditor)
     assert first in timeline(archive, "--around", first, "--within-s", 1)[1]
@@ -34,6 +33,7 @@ def case(folder: Path) -> None:
     accident, times = {each.id for each in stamps}, [each.answer.time_ns or 0 for each in stamps]
     span = ["--from", min(times) - 2 * 10**9, "--to", max(times) + 2 * 10**9]
     uploaded(mine, "after the accident")
+    mine.stop()  # A trail of the accident that came between the two readings would put it in a second segment.
     shutil.rmtree(archive)
     command("collect", archive, kept)
     text("collect", archive, backup, kept)

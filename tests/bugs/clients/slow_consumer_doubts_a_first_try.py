@@ -34,6 +34,8 @@ def case(folder: Path) -> None:
     mine.stop(SENSOR, 5, 6)
     mine.wipe(SENSOR)
     mine.start(SENSOR)
+    mine.heal()
+    mine.settle()  # A retry with no time may have come first, for all that anybody can tell.
     again, = mine.stamp(SENSOR, "shot", keyed=True)
     assert again.id != first.id
     mine.start(5, 6)

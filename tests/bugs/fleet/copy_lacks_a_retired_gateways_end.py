@@ -7,15 +7,10 @@ import time
 from pathlib import Path
 
 from rig import Mine, archived, ask, must, require, text, until
-from rig.archives import at_another_time
+from rig.archives import at_another_time, noted_s
 from rig.fleet import cut_cable
 
-ENDED, TAI_LESS_UTC_S = 6, 37
-
-
-def noted_s(archive: Path) -> float:
-    words = (archive / "reached").read_text().split() if (archive / "reached").exists() else []
-    return int(words[1]) / 1e9 - TAI_LESS_UTC_S if len(words) > 2 else 0
+ENDED = 6
 
 
 def case(folder: Path) -> None:
