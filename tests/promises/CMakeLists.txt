@@ -3,9 +3,7 @@
 set(storm ${CMAKE_CURRENT_SOURCE_DIR}/run --storm-s 60)
 add_test(NAME promises_daemons COMMAND ${storm})
 add_test(NAME promises_sleepers COMMAND ${storm} --sleeping --speed 2)
-# An expected failure in some runs: journal/bugs/records/storm-leaves-a-vehicles-stamps-short.md.
-add_test(NAME promises_twists COMMAND ${storm} --sleeping --with junction era vehicles liars --known
-  "not_tight: 2[0-4][0-9][.]")
+add_test(NAME promises_twists COMMAND ${storm} --sleeping --with junction era vehicles liars --known S940)
 add_test(NAME promises_surface COMMAND ${storm} --calm-s 260 --with control_room relief rotation)
 add_test(NAME promises_blackout_with_no_gateway COMMAND ${storm} --seed 12)
 set_tests_properties(promises_daemons promises_sleepers promises_twists promises_surface

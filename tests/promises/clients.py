@@ -16,7 +16,7 @@ from typing import TypeVar
 import meshtime
 from rig import BUILD, rows, run
 from rows import Answer, Told
-from seen import Event, Failure, Issue, Printed, Seen
+from seen import Event, Failure, Issue, Printed, Seen, Sighting
 from sites import Site
 
 ANSWERS_PER_S = 60
@@ -69,7 +69,7 @@ class Clients:
 
     @contextlib.contextmanager
     def at_work(self) -> Iterator[None]:
-        for loop in (self._steady_load, self._blasts, self._ask_whether_clear):
+        for loop in (self._steady_load, self._blasts, self._ask_whether_clear, self._follow_vehicles):
             self.spawn(loop)
         for device in self._plan.sound:
             self.spawn(partial(self._ask_the_time, device))
@@ -80,8 +80,9 @@ class Clients:
             for job in self._jobs:
                 job.result()
 
-    def answers_now(self) -> list[Answer]:
-        return [plain(self.of[device].now()) for device in self._plan.sound]
+    def answers_now(self) -> list[Told]:
+        self._sight_vehicles()
+        return [self._told(device, self.of[device]) for device in self._plan.sound]
 
     def spawn(self, job: Callable[[], None]) -> None:
         self._jobs.append(self._pool.submit(job))
@@ -99,8 +100,18 @@ class Clients:
         while self.rest(self._plan.size / ANSWERS_PER_S):
             # A new client remembers no earlier time, so it cannot hide one that went back.
             client = self.of[device] if self._draw.random() < 0.8 else meshtime.Client(self._site.devices[device])
-            since, answer, until = self._bracketed(client.now)
-            self._seen.answers.append(Told(device, since, until, plain(answer)))
+            self._seen.answers.append(self._told(device, client))
+
+    def _told(self, device: int, client: meshtime.Client) -> Told:
+        since, answer, until = self._bracketed(client.now)
+        return Told(device, since, until, plain(answer))
+
+    def _follow_vehicles(self) -> None:
+        while self._plan.vehicles and not self._over.wait(1):
+            self._sight_vehicles()
+
+    def _sight_vehicles(self) -> None:
+        self._seen.sightings += [Sighting(self._site.true(), *each) for each in self._site.vehicles().items()]
 
     def _steady_load(self) -> None:
         by_rank = self._draw.sample(self._plan.sound, len(self._plan.sound))

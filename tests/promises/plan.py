@@ -14,6 +14,7 @@ TWISTS = ("junction", "era", "vehicles", "liars", "control_room", "relief", "rot
 LAB_TWISTS = ("vehicles", "liars")  # Default daemons neither move nor lie.
 LIES = ("offset", "two_faced", "tight", "edge", "mute", "replay", "garbage", "usurp", "twin", "wormhole", "hush",
         "refound", "drag", "bend", "split", "backdate", "drain", "misquote", "tips", "names", "clone", "fuzz")
+IMPOSTORS = ("twin", "wormhole")  # They send beacons in their neighbours' names.
 BACKUP_AGE_S = 25
 LONGEST_STOP_S = 85
 

@@ -82,6 +82,14 @@ class Held(NamedTuple):
     ids: set[str]
 
 
+class Sighting(NamedTuple):
+    """Where a vehicle truly was: `near` is the nearest fixed device."""
+
+    at: int
+    vehicle: int
+    near: int
+
+
 class Said(NamedTuple):
     """What a command said on a device. `limit` is the half-width that it was given."""
 
@@ -125,6 +133,7 @@ class Seen:
     down: list[Struck] = field(default_factory=list)  # When devices were surely dead or frozen.
     destroyed: list[Held] = field(default_factory=list)  # By a fault, as they were just before it.
     mishaps: list[str] = field(default_factory=list)  # Crashes, hangs and commands that failed.
+    sightings: list[Sighting] = field(default_factory=list)
     answers: list[Told] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     called_clear: dict[str, int] = field(default_factory=dict)
@@ -132,7 +141,7 @@ class Seen:
     stocks: list[Stock] = field(default_factory=list)
     said: list[Said] = field(default_factory=list)
     wakeups: list[Woke] = field(default_factory=list)
-    last_answers: list[Answer] = field(default_factory=list)
+    last_answers: list[Told] = field(default_factory=list)
     flagging: list[tuple[int, Printed]] = field(default_factory=list)
     fetched: dict[str, bytes] = field(default_factory=dict)  # From the issuers, at the end.
     archived: list[set[str]] = field(default_factory=list)  # By each gateway's archive, or by the collector.
@@ -168,6 +177,11 @@ class Seen:
         """Whether such a fault lay on any of the devices at some time in the span."""
         return any(fault.kind in kinds and fault.since <= until and since <= fault.until
                    and any(device in fault.devices for device in devices) for fault in self.struck)
+
+    def steps_between(self, vehicle: int, device: int, since: int, until: int) -> list[int]:
+        """At each sighting in the span."""
+        return [self.plan.steps(each.near, device) for each in self.sightings
+                if each.vehicle == vehicle and since <= each.at <= until]
 
     def may_be_lost(self, event: Event, issue: Issue) -> bool:
         """Only if no copy was made before its one disk went."""

@@ -2,6 +2,7 @@
 
 import abc
 import contextlib
+import http.client
 import json
 import os
 import signal
@@ -19,6 +20,7 @@ from rig.daemons import PORT
 
 SPACING_M = 30
 SMALL_DISK_MB = 64
+PAGE_PORT = 8080
 SLEEPING_WORLD = """
 [oscillator]
 shock_ppm = 5
@@ -75,6 +77,10 @@ class Site(abc.ABC):
     def exit_code(self, device: int) -> int:
         """Of one that has ended. Only the lab can see its own devices'."""
         return 0
+
+    def vehicles(self) -> dict[int, int]:
+        """The fixed device that each is nearest to."""
+        return {}
 
     def at(self, seconds: float) -> int:
         return self.zero + int(seconds * SECOND)
@@ -206,6 +212,7 @@ class Sleepers(Site):
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
         words = [BUILD / "bin/meshtime-lab", "up", self._scenario(), "--dir", self._mine, "--speed", self.speed]
+        words += ["--port", PAGE_PORT]
         if self._plan.relief:
             (self._folder / "hosts").write_text("127.0.0.2\n")
             words += ["--hosts", self._folder / "hosts", "--host", 0]
@@ -235,6 +242,19 @@ class Sleepers(Site):
         if run(BUILD / "bin/meshtime-lab", "start", self.devices[device]).returncode:
             until(lambda: not run(BUILD / "bin/meshtime", "--device", self.devices[device], "metrics").returncode,
                   f"device {device}")
+
+    def vehicles(self) -> dict[int, int]:
+        def nearest(tunnel: int, steps: int) -> int:
+            return steps if tunnel == 0 else self._plan.main[-1] + steps if steps else self._plan.fork
+
+        try:
+            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", PAGE_PORT, timeout=60)) as page:
+                page.request("GET", "/state")
+                frame = json.load(page.getresponse())["frame"] or {}
+        except (OSError, http.client.HTTPException):  # A sighting that is missed excuses nothing.
+            return {}
+        return {vehicle: nearest(tunnel, round(metres / SPACING_M))
+                for vehicle, tunnel, metres in frame.get("vehicles", [])}
 
     def hindered(self, fault: Fault) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext()  # The scenario has these.

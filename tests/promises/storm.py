@@ -5,12 +5,13 @@ Exits 1 if a promise is broken, or if a check had nothing to judge.
 
 import argparse
 import pickle
-import re
 import sys
 import tempfile
 from collections import Counter
 from pathlib import Path
 
+import mending_verdicts
+import open_bugs
 import verdicts
 from aftermath import Aftermath
 from clients import Clients
@@ -41,7 +42,7 @@ def play(options: argparse.Namespace, folder: Path) -> Seen:
 
         def is_mended() -> bool:
             seen.last_answers = clients.answers_now()
-            return verdicts.is_mended(seen)
+            return mending_verdicts.is_mended(seen, seen.last_answers)
 
         surface = (Relief if seen.plan.relief else Surface)(site, seen, scratch)
         with surface.following(), clients.at_work():
@@ -71,7 +72,8 @@ def judge(seen: Seen, known: list[str]) -> bool:
         for breach in [breach for breach in found if breach.kind == kind][:SHOWN]:
             print(f"  {breach.evidence[:2000]}")
     print(f"The mine started at {seen.zero}. Judged: {counts}")
-    unknown = [each for each in found if not any(re.match(bug, f"{each.kind}: {each.evidence}") for bug in known)]
+    expected = {kind for bug in open_bugs.read() if bug.name in known for kind in bug.breaks}
+    unknown = [breach for breach in found if breach.kind not in expected]
     if found and not unknown:
         print("It fails only as open bugs are known to make it.")
     return not unknown and all(counts.values())
@@ -87,7 +89,8 @@ def main() -> int:
     parser.add_argument("--only", nargs="*", choices=KINDS, default=KINDS, help="keep only these kinds of fault")
     parser.add_argument("--with", dest="twists", nargs="*", choices=TWISTS, default=(), help="add these to the mine")
     parser.add_argument("--keep", type=Path, help="a folder for the disks and the record; an old one is judged again")
-    parser.add_argument("--known", nargs="*", default=[], help="patterns for the `KIND: EVIDENCE` of open bugs")
+    parser.add_argument("--known", nargs="*", default=[], choices=[bug.name for bug in open_bugs.read()],
+                        metavar="ID", help="open bugs, whose kinds of breach are expected")
     options = parser.parse_args()
     if not options.sleeping and set(options.twists) & set(LAB_TWISTS):
         parser.error(f"{' and '.join(LAB_TWISTS)} need --sleeping")

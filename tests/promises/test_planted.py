@@ -6,7 +6,7 @@ from hashlib import sha256
 import verdicts
 from plan import FALL, LOST_DISKS, TWISTS, Lie, draw_plan
 from rows import SECOND, SURFACE, SYNCHRONIZED, Answer, Told
-from seen import Event, Failure, Fall, Held, Issue, Printed, Run, Said, Seen, Stock, Struck, Trial, Woke
+from seen import Event, Failure, Fall, Held, Issue, Printed, Run, Said, Seen, Sighting, Stock, Struck, Trial, Woke
 
 FIRST, SECOND_EVENT, END = 100 * SECOND, 101 * SECOND, 400 * SECOND
 
@@ -34,7 +34,7 @@ class Plans(unittest.TestCase):
 
 class Planted(unittest.TestCase):
     def setUp(self) -> None:
-        seen = self.seen = Seen(draw_plan(1, False, 0, ()), end=END, last_answers=[answer_at(END)])
+        seen = self.seen = Seen(draw_plan(1, False, 0, ()), end=END, last_answers=[Told(0, END, END, answer_at(END))])
         for device, (name, at) in enumerate((("a", FIRST), ("b", SECOND_EVENT))):
             seen.events.append(Event(device, name, b"", True, at, (at - 1000, at + 1000),
                                      [Issue(at + SECOND, name, 3, answer_at(at), b"record", b"")]))
@@ -275,5 +275,18 @@ class Planted(unittest.TestCase):
         self.expect("not_tight_mine_wide")
 
     def test_a_mine_that_stays_split(self) -> None:
-        self.seen.last_answers.append(answer_at(END)._replace(group=8))
+        self.seen.last_answers.append(Told(1, END, END, answer_at(END)._replace(group=8)))
         self.expect("not_mended")
+
+    def test_an_impostor_explains_only_the_vehicles_that_have_just_been_near_it(self) -> None:
+        seen, vehicle = self.seen, self.seen.plan.size
+        seen.plan.sleeping, seen.plan.vehicles = True, 1
+        seen.answers = [Told(vehicle, END, END, answer_at(END)._replace(group_interval=None))]
+        seen.last_answers += seen.answers
+        for how, ago_s, steps in (("edge", 1, 0), ("twin", 40, 0), ("twin", 1, seen.plan.reach + 1)):
+            seen.plan.liars, seen.sightings = {9: Lie(how, 0)}, [Sighting(END - ago_s * SECOND, vehicle, 9 + steps)]
+            self.expect("not_tight", "not_mended")
+        seen.sightings = [Sighting(END - SECOND, vehicle, 9)]
+        self.expect("vehicle_near_an_impostor")
+        seen.answers.append(seen.answers[0]._replace(device=8))
+        self.expect("vehicle_near_an_impostor", "not_tight")

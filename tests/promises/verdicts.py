@@ -7,18 +7,17 @@ from hashlib import sha256
 
 import control_room_verdicts
 import copy_verdicts
+import mending_verdicts
 import time_promises
 from clients import tries_in
 from copy_verdicts import ARCHIVED_WITHIN, BACK_WITHIN, CLEAR_WITHIN
 from history import Breach
 from host import edges_in
 from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
-from rows import SECOND, SURFACE, SYNCHRONIZED, TICK, Told
+from rows import SECOND, SURFACE, TICK, Told
 from seen import Event, Issue, Printed, Seen
-from service_promises import MENDED_WITHIN, TIGHT_WITHIN, half_width_us, percentile
 
 TRAILS_WITHIN = 60 * SECOND
-TIGHT_US = 200
 NOT_LOGGED = ("Refused", "Unreachable", "BadInput")
 
 
@@ -32,35 +31,9 @@ def the_time(seen: Seen) -> Iterator[Breach]:
             yield Breach(5, "false_wakeup", f"for {target}, late by {late}: {told}")
 
 
-def widths(seen: Seen) -> Iterator[Breach]:
-    """Daemons on a crowded host are as wide as it makes them, so only their mine-wide excess is judged."""
-    def p99_us(scale: str, calm: int) -> float:
-        since = seen.calm_from() + calm
-        return percentile([half_width_us(getattr(row.answer, scale)) for row in seen.answers if row.since > since],
-                          0.99) or 0
-
-    plan, group, mine_wide = seen.plan, p99_us("group_interval", TIGHT_WITHIN), p99_us("interval", MENDED_WITHIN)
-    if plan.sleeping and group > TIGHT_US:
-        wide = Counter(row.device for row in seen.answers if row.since > seen.calm_from() + TIGHT_WITHIN
-                       and half_width_us(row.answer.group_interval) > TIGHT_US)
-        yield Breach(7, "not_tight", f"{group} us, with so many wide answers of each device: {dict(wide)}")
-    if mine_wide > max(TIGHT_US, 2 * group) and (plan.anchors or not plan.struck_by(["blackout"])):
-        yield Breach(7, "not_tight_mine_wide", f"{mine_wide} us, beside {group} in the group")
-
-
-def is_mended(seen: Seen) -> bool:
-    """Only feeds or calendars carry mine-wide time through a blackout, and default daemons trust no calendar."""
-    owed = seen.plan.anchors or seen.plan.sleeping or not seen.plan.struck_by(["blackout"])
-    return (len({answer.group for answer in seen.last_answers}) == 1
-            and all(answer.group_interval and (answer.status == SYNCHRONIZED or not owed)
-                    for answer in seen.last_answers))
-
-
 def service(seen: Seen) -> Iterator[Breach]:
     yield from (Breach(7, "mishap", mishap) for mishap in seen.mishaps)
     yield from (Breach(6, "false_flag", f"by device {device}: {flag}") for device, flag in seen.flagging)
-    if not is_mended(seen):
-        yield Breach(7, "not_mended", str([(answer.status, answer.group % 1000) for answer in seen.last_answers]))
     for event in seen.events:
         near = seen.plan.around(event.device, seen.plan.reach)
         for failure in event.failures:
@@ -217,8 +190,8 @@ def verdicts(seen: Seen) -> Iterator[Breach]:
 
 
 def breaches(seen: Seen) -> list[Breach]:
-    checks = (the_time, widths, service, records, readings_and_alarms, stream, one_row_for_each_event, orders, verdicts,
-              *copy_verdicts.CHECKS, *control_room_verdicts.CHECKS)
+    checks = (the_time, service, records, readings_and_alarms, stream, one_row_for_each_event, orders, verdicts,
+              *mending_verdicts.CHECKS, *copy_verdicts.CHECKS, *control_room_verdicts.CHECKS)
     seen.judged.clear()
     return [breach for check in checks for breach in check(seen)]
 

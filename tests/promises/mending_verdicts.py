@@ -1,0 +1,57 @@
+"""Whether the mine is one tight group again after the storm."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from history import Breach
+from plan import IMPOSTORS
+from rows import SECOND, SYNCHRONIZED, Told
+from seen import Seen
+from service_promises import MENDED_WITHIN, TIGHT_WITHIN, half_width_us, percentile
+
+TIGHT_US = 200
+PAST_AN_IMPOSTOR = 30 * SECOND
+
+
+def is_mended(seen: Seen, last: list[Told]) -> bool:
+    """Only feeds or calendars carry mine-wide time through a blackout, and default daemons trust no calendar."""
+    owed = seen.plan.anchors or seen.plan.sleeping or not seen.plan.struck_by(["blackout"])
+    return (len({row.answer.group for row in last}) == 1
+            and all(row.answer.group_interval and (row.answer.status == SYNCHRONIZED or not owed) for row in last))
+
+
+def shortfalls(seen: Seen, calm: list[Told], last: list[Told]) -> Iterator[Breach]:
+    """Daemons on a crowded host are as wide as it makes them, so only their mine-wide excess is judged."""
+    def p99_us(rows: list[Told], scale: str) -> float:
+        return percentile([half_width_us(getattr(row.answer, scale)) for row in rows], 0.99) or 0
+
+    plan, mended_from = seen.plan, seen.calm_from() + MENDED_WITHIN
+    group = p99_us(calm, "group_interval")
+    mine_wide = p99_us([row for row in calm if row.since > mended_from], "interval")
+    if plan.sleeping and group > TIGHT_US:
+        wide = Counter(row.device for row in calm if half_width_us(row.answer.group_interval) > TIGHT_US)
+        yield Breach(7, "not_tight", f"{group} us, with so many wide answers of each device: {dict(wide)}")
+    if mine_wide > max(TIGHT_US, 2 * group) and (plan.anchors or not plan.struck_by(["blackout"])):
+        yield Breach(7, "not_tight_mine_wide", f"{mine_wide} us, beside {group} in the group")
+    if not is_mended(seen, last):
+        yield Breach(7, "not_mended", str({row.device: (row.answer.status, row.answer.group % 1000) for row in last}))
+
+
+def is_near_an_impostor(seen: Seen, row: Told) -> bool:
+    """Whether it is the answer of a vehicle that has lately been in reach of one."""
+    return any(steps <= seen.plan.reach for liar, lie in seen.plan.liars.items() if lie.how in IMPOSTORS
+               for steps in seen.steps_between(row.device, liar, row.since - PAST_AN_IMPOSTOR, row.until))
+
+
+def mending(seen: Seen) -> Iterator[Breach]:
+    """A breach that only such vehicles cause has a kind of its own, so that their open bug hides no other."""
+    tight_from = seen.calm_from() + TIGHT_WITHIN
+    answers = [row for row in seen.answers if row.since > tight_from], seen.last_answers
+    of_the_rest = {breach.kind for breach in shortfalls(
+        seen, *([row for row in rows if not is_near_an_impostor(seen, row)] for rows in answers))}
+    for breach in shortfalls(seen, *answers):
+        yield breach if breach.kind in of_the_rest else Breach(
+            7, "vehicle_near_an_impostor", f"{breach.kind}: {breach.evidence}")
+
+
+CHECKS = (mending,)
