@@ -81,7 +81,6 @@ class Clients:
                 job.result()
 
     def answers_now(self) -> list[Told]:
-        self._sight_vehicles()
         return [self._told(device, self.of[device]) for device in self._plan.sound]
 
     def spawn(self, job: Callable[[], None]) -> None:
@@ -108,10 +107,7 @@ class Clients:
 
     def _follow_vehicles(self) -> None:
         while self._plan.vehicles and not self._over.wait(1):
-            self._sight_vehicles()
-
-    def _sight_vehicles(self) -> None:
-        self._seen.sightings += [Sighting(self._site.true(), *each) for each in self._site.vehicles().items()]
+            self._seen.sightings += [Sighting(self._site.true(), *each) for each in self._site.vehicles().items()]
 
     def _steady_load(self) -> None:
         by_rank = self._draw.sample(self._plan.sound, len(self._plan.sound))

@@ -65,8 +65,8 @@ def has_a_second_archive(seen: Seen, stock: Stock) -> bool:
 def is_left_behind(seen: Seen, event: Event, issue: Issue, stock: Stock) -> bool:
     """A vehicle cannot ask the holders that it has left. If one has lost its copy, an archive's must stand for it."""
     lost = {device for device in seen.lost_with(issue.id, 0, stock.at) if issue.id not in stock.disks.get(device, ())}
-    return bool(event.device not in seen.plan.fixed and lost & seen.signers.get(issue.id, set())
-                and any(issue.id in ids for ids in stock.archives.values()))
+    return any(issue.id in ids for ids in stock.archives.values()) and any(
+        seen.has_left(event.device, holder, issue.at, stock.at) for holder in lost & seen.signers.get(issue.id, set()))
 
 
 def copies(seen: Seen) -> Iterator[Breach]:

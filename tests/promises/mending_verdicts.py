@@ -5,12 +5,11 @@ from collections.abc import Iterator
 
 from history import Breach
 from plan import IMPOSTORS
-from rows import SECOND, SYNCHRONIZED, Told
+from rows import SYNCHRONIZED, Told
 from seen import Seen
 from service_promises import MENDED_WITHIN, TIGHT_WITHIN, half_width_us, percentile
 
 TIGHT_US = 200
-PAST_AN_IMPOSTOR = 30 * SECOND
 
 
 def is_mended(seen: Seen, last: list[Told]) -> bool:
@@ -37,21 +36,23 @@ def shortfalls(seen: Seen, calm: list[Told], last: list[Told]) -> Iterator[Breac
         yield Breach(7, "not_mended", str({row.device: (row.answer.status, row.answer.group % 1000) for row in last}))
 
 
-def is_near_an_impostor(seen: Seen, row: Told) -> bool:
-    """Whether it is the answer of a vehicle that has lately been in reach of one."""
-    return any(steps <= seen.plan.reach for liar, lie in seen.plan.liars.items() if lie.how in IMPOSTORS
-               for steps in seen.steps_between(row.device, liar, row.since - PAST_AN_IMPOSTOR, row.until))
+def are_vehicles_only_harried(seen: Seen) -> bool:
+    """An impostor costs vehicles their sources for a while, anywhere in the mine, but leaves most answers tight."""
+    since = seen.calm_from() + TIGHT_WITHIN // 2
+    widths = [half_width_us(row.answer.group_interval) for row in seen.answers
+              if row.since > since and row.device not in seen.plan.fixed]
+    return any(lie.how in IMPOSTORS for lie in seen.plan.liars.values()) and (percentile(widths, 0.5) or 0) <= TIGHT_US
 
 
 def mending(seen: Seen) -> Iterator[Breach]:
     """A breach that only such vehicles cause has a kind of its own, so that their open bug hides no other."""
     tight_from = seen.calm_from() + TIGHT_WITHIN
     answers = [row for row in seen.answers if row.since > tight_from], seen.last_answers
-    of_the_rest = {breach.kind for breach in shortfalls(
-        seen, *([row for row in rows if not is_near_an_impostor(seen, row)] for rows in answers))}
+    of_the_fixed = {breach.kind for breach in shortfalls(
+        seen, *([row for row in rows if row.device in seen.plan.fixed] for rows in answers))}
     for breach in shortfalls(seen, *answers):
-        yield breach if breach.kind in of_the_rest else Breach(
-            7, "vehicle_near_an_impostor", f"{breach.kind}: {breach.evidence}")
+        is_theirs = breach.kind not in of_the_fixed and are_vehicles_only_harried(seen)
+        yield Breach(7, "impostor_widens_a_vehicle", f"{breach.kind}: {breach.evidence}") if is_theirs else breach
 
 
 CHECKS = (mending,)

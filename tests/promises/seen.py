@@ -178,10 +178,10 @@ class Seen:
         return any(fault.kind in kinds and fault.since <= until and since <= fault.until
                    and any(device in fault.devices for device in devices) for fault in self.struck)
 
-    def steps_between(self, vehicle: int, device: int, since: int, until: int) -> list[int]:
-        """At each sighting in the span."""
-        return [self.plan.steps(each.near, device) for each in self.sightings
-                if each.vehicle == vehicle and since <= each.at <= until]
+    def has_left(self, vehicle: int, device: int, since: int, until: int) -> bool:
+        """Whether it was out of that device's reach at some time in the span."""
+        return any(each.vehicle == vehicle and since <= each.at <= until
+                   and self.plan.steps(each.near, device) > self.plan.reach for each in self.sightings)
 
     def may_be_lost(self, event: Event, issue: Issue) -> bool:
         """Only if no copy was made before its one disk went."""

@@ -203,6 +203,9 @@ class Planted(unittest.TestCase):
         self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
         self.expect("not_made_up")
         self.event.device, self.seen.plan.vehicles = self.seen.plan.size, 1
+        self.seen.sightings = [Sighting(300 * SECOND, self.event.device, 2 + self.seen.plan.reach)]
+        self.expect("not_made_up")
+        self.seen.sightings.append(Sighting(310 * SECOND, self.event.device, 3 + self.seen.plan.reach))
         self.expect()
         stock.archives["gateway0"].remove("a")
         self.seen.destroyed.append(Held(200 * SECOND, SURFACE, {"a"}))
@@ -278,15 +281,15 @@ class Planted(unittest.TestCase):
         self.seen.last_answers.append(Told(1, END, END, answer_at(END)._replace(group=8)))
         self.expect("not_mended")
 
-    def test_an_impostor_explains_only_the_vehicles_that_have_just_been_near_it(self) -> None:
+    def test_an_impostor_explains_only_vehicles_that_are_wide_for_a_while(self) -> None:
         seen, vehicle = self.seen, self.seen.plan.size
-        seen.plan.sleeping, seen.plan.vehicles = True, 1
+        seen.plan.sleeping, seen.plan.vehicles, seen.plan.liars = True, 1, {9: Lie("twin", 0)}
         seen.answers = [Told(vehicle, END, END, answer_at(END)._replace(group_interval=None))]
         seen.last_answers += seen.answers
-        for how, ago_s, steps in (("edge", 1, 0), ("twin", 40, 0), ("twin", 1, seen.plan.reach + 1)):
-            seen.plan.liars, seen.sightings = {9: Lie(how, 0)}, [Sighting(END - ago_s * SECOND, vehicle, 9 + steps)]
-            self.expect("not_tight", "not_mended")
-        seen.sightings = [Sighting(END - SECOND, vehicle, 9)]
-        self.expect("vehicle_near_an_impostor")
+        self.expect("not_tight", "not_mended")
+        seen.answers += [Told(vehicle, at, at, answer_at(at)) for at in (END - 2 * SECOND, END - SECOND)]
+        self.expect("impostor_widens_a_vehicle")
         seen.answers.append(seen.answers[0]._replace(device=8))
-        self.expect("vehicle_near_an_impostor", "not_tight")
+        self.expect("impostor_widens_a_vehicle", "not_tight")
+        seen.plan.liars = {9: Lie("edge", 0)}
+        self.expect("not_tight", "not_mended")
