@@ -43,8 +43,9 @@ class Replayer final : public Forger {
   }
   void on_outgoing(OutgoingFrame frame, Counter now) override {
     heard_.add({.bytes = frame.bytes, .channel = frame.channel}, random());
-    if (frame.kind == MessageKind::beacon && random().below(4) == 0)
-      frame.bytes = heard_.any(random())->bytes;
+    if (frame.kind == MessageKind::beacon && random().below(4) == 0) {
+      if (const OutgoingFrame* other = heard_.any(random())) frame.bytes = other->bytes;
+    }
     Forger::on_outgoing(std::move(frame), now);
   }
   [[nodiscard]] Counter next_timer() const override { return due_; }

@@ -40,11 +40,12 @@ class Liars : public testing::Test {
     honest.payload = encode(News{{.distance = 40, .regional_ppb = 0}, {telling}});
   }
 
-  void become(Lie how, std::uint32_t variant = 8) {
+  void become(Lie how, std::uint32_t variant = 8, std::uint64_t seed = 0) {
     LiarSetup setup;
     setup.identity = {kLiar.device, kLiar.boot, test_key(kLiar.device), mine.roster};
     setup.lie = {.action = Action::lie, .how = how, .variant = variant, .offset_us = 500};
     setup.now = kNow;
+    setup.seed = seed;
     setup.neighbours = neighbours;
     liar = make_liar(setup);
     speak();
@@ -149,6 +150,14 @@ TEST_F(Liars, ReplayResendsOthersFramesAndItsOwn) {
   for (const AirFrame& frame : liar->frames()) resent.insert(to_hex(frame.bytes));
   EXPECT_EQ(resent, (std::set{to_hex(others), to_hex(own_vote())}));
   EXPECT_EQ(liar->parcels().at(0).body, others);
+}
+
+TEST_F(Liars, ReplayMaySpeakBeforeItHasHeardAnything) {
+  for (std::uint64_t seed = 0; seed < 2'000; ++seed) {
+    become(Lie::replay, 0, seed);
+    liar->on_outgoing({{1, 2, 3}, MessageKind::beacon}, kNow);
+    ASSERT_EQ(liar->frames().at(0).bytes, (Bytes{1, 2, 3}));
+  }
 }
 
 TEST_F(Liars, UsurpAndDragSignVotesThatVerify) {
