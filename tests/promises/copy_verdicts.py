@@ -6,6 +6,7 @@ from clients import tries_in
 from control_room import device_named
 from gateway_promises import REPORT_ROUND
 from history import Breach
+from impostors import is_beside_one, late_stamp
 from plan import KINDS
 from rows import SECOND
 from seen import Event, Issue, Seen, Stock
@@ -55,7 +56,7 @@ def falls(seen: Seen) -> Iterator[Breach]:
             if seen.called_clear.get(issue.id, fall.at) < fall.at:
                 yield Breach(4, "falsely_clear", about)
             elif is_due:
-                yield Breach(4, "not_clear", about)
+                yield late_stamp(seen, event, issue.at + CLEAR_WITHIN, Breach(4, "not_clear", about))
 
 
 def has_a_second_archive(seen: Seen, stock: Stock) -> bool:
@@ -66,7 +67,8 @@ def is_left_behind(seen: Seen, event: Event, issue: Issue, stock: Stock) -> bool
     """A vehicle cannot ask the holders that it has left. If one has lost its copy, an archive's must stand for it."""
     lost = {device for device in seen.lost_with(issue.id, 0, stock.at) if issue.id not in stock.disks.get(device, ())}
     return any(issue.id in ids for ids in stock.archives.values()) and any(
-        seen.has_left(event.device, holder, issue.at, stock.at) for holder in lost & seen.signers.get(issue.id, set()))
+        seen.plan.steps(place, holder) > seen.plan.reach for holder in lost & seen.signers.get(issue.id, set())
+        for place in seen.places_of(event.device, issue.at, stock.at))
 
 
 def copies(seen: Seen) -> Iterator[Breach]:
@@ -89,7 +91,9 @@ def copies(seen: Seen) -> Iterator[Breach]:
                 yield Breach(4, "false_count", about)
             elif is_due:
                 if len(disks) + is_left_behind(seen, event, issue, stock) < 3:
-                    yield Breach(4, "not_made_up", about)
+                    is_slowed = (len(disks) + any(issue.id in ids for ids in stock.archives.values()) == 3
+                                 and is_beside_one(seen, event.device, calm_from, stock.at))
+                    yield Breach(4, "impostor_delays_a_copy" if is_slowed else "not_made_up", about)
                 if has_second:
                     yield Breach(4, "in_one_archive", about)
 

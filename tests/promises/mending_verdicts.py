@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Iterator
 
 from history import Breach
-from plan import IMPOSTORS
 from rows import SYNCHRONIZED, Told
 from seen import Seen
 from service_promises import MENDED_WITHIN, TIGHT_WITHIN, half_width_us, percentile
@@ -41,7 +40,7 @@ def are_vehicles_only_harried(seen: Seen) -> bool:
     since = seen.calm_from() + TIGHT_WITHIN // 2
     widths = [half_width_us(row.answer.group_interval) for row in seen.answers
               if row.since > since and row.device not in seen.plan.fixed]
-    return any(lie.how in IMPOSTORS for lie in seen.plan.liars.values()) and (percentile(widths, 0.5) or 0) <= TIGHT_US
+    return bool(seen.plan.impostors) and (percentile(widths, 0.5) or 0) <= TIGHT_US
 
 
 def mending(seen: Seen) -> Iterator[Breach]:

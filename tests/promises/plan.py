@@ -14,7 +14,6 @@ TWISTS = ("junction", "era", "vehicles", "liars", "control_room", "relief", "rot
 LAB_TWISTS = ("vehicles", "liars")  # Default daemons neither move nor lie.
 LIES = ("offset", "two_faced", "tight", "edge", "mute", "replay", "garbage", "usurp", "twin", "wormhole", "hush",
         "refound", "drag", "bend", "split", "backdate", "drain", "misquote", "tips", "names", "clone", "fuzz")
-IMPOSTORS = ("twin", "wormhole")  # They send beacons in their neighbours' names.
 BACKUP_AGE_S = 25
 LONGEST_STOP_S = 85
 
@@ -74,6 +73,11 @@ class Plan:
     @property
     def sound(self) -> list[int]:
         return [device for device in self.devices if device not in self.liars]
+
+    @property
+    def impostors(self) -> list[int]:
+        """The liars that send beacons in their neighbours' names."""
+        return [liar for liar, lie in self.liars.items() if lie.how in ("twin", "wormhole")]
 
     def way_to(self, device: int) -> set[int]:
         """The fixed devices from the portal to this one."""

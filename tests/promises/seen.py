@@ -178,10 +178,10 @@ class Seen:
         return any(fault.kind in kinds and fault.since <= until and since <= fault.until
                    and any(device in fault.devices for device in devices) for fault in self.struck)
 
-    def has_left(self, vehicle: int, device: int, since: int, until: int) -> bool:
-        """Whether it was out of that device's reach at some time in the span."""
-        return any(each.vehicle == vehicle and since <= each.at <= until
-                   and self.plan.steps(each.near, device) > self.plan.reach for each in self.sightings)
+    def places_of(self, device: int, since: int, until: int) -> set[int]:
+        """A vehicle's are the fixed devices that it was nearest to in the span."""
+        return {device} if device in self.plan.fixed else {
+            each.near for each in self.sightings if each.vehicle == device and since <= each.at <= until}
 
     def may_be_lost(self, event: Event, issue: Issue) -> bool:
         """Only if no copy was made before its one disk went."""

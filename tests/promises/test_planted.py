@@ -293,3 +293,24 @@ class Planted(unittest.TestCase):
         self.expect("impostor_widens_a_vehicle", "not_tight")
         seen.plan.liars = {9: Lie("edge", 0)}
         self.expect("not_tight", "not_mended")
+
+    def test_an_impostor_explains_only_the_doubts_of_a_vehicle_that_it_harried(self) -> None:
+        seen, vehicle = self.seen, self.seen.plan.size
+        seen.plan.vehicles, seen.plan.liars = 1, {2: Lie("wormhole", 0)}
+        self.event.failures = [Failure(FIRST + 1, "InDoubt", "")]
+        self.expect("not_issued")
+        self.event.device, seen.sightings = vehicle, [Sighting(FIRST, vehicle, 3 + seen.plan.reach)]
+        self.expect("not_issued")
+        seen.sightings = [Sighting(FIRST, vehicle, 2 + seen.plan.reach)]
+        self.expect("impostor_delays_a_vehicle")
+        self.event.failures = [Failure(FIRST + 1, "Refused", "")]
+        self.expect("not_issued")
+
+    def test_an_impostor_explains_a_late_copy_only_beside_it_and_of_what_is_archived(self) -> None:
+        stock = Stock(END, {0: {"a", "b"}, 1: {"a", "b"}, 2: {"b"}}, {"gateway0": {"a", "b"}})
+        self.seen.stocks, self.seen.destroyed = [stock], [Held(200 * SECOND, 2, {"a"})]
+        for steps, kind in ((1, "not_made_up"), (0, "impostor_delays_a_copy")):
+            self.seen.plan.liars = {self.seen.plan.reach + steps: Lie("twin", 0)}
+            self.expect(kind)
+        stock.archives["gateway0"].remove("a")
+        self.expect("not_made_up")

@@ -13,6 +13,7 @@ from clients import tries_in
 from copy_verdicts import ARCHIVED_WITHIN, BACK_WITHIN, CLEAR_WITHIN
 from history import Breach
 from host import edges_in
+from impostors import late_stamp
 from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
 from rows import SECOND, SURFACE, TICK, Told
 from seen import Event, Issue, Printed, Seen
@@ -40,11 +41,13 @@ def service(seen: Seen) -> Iterator[Breach]:
             since = event.bracket()[0] - BACK_WITHIN
             if not (seen.under((*OUTAGES, "free"), [event.device], since, failure.at)
                     or failure.kind == "InDoubt" and seen.under(KINDS, near, since, failure.at)):
-                yield Breach(7, "not_issued", str(event))
+                breach = Breach(7, "not_issued", str(event))
+                yield late_stamp(seen, event, failure.at, breach) if failure.kind == "InDoubt" else breach
         for issue in event.issues[:1]:
             if (issue.copies < 3 and event.asked > seen.zero + BACK_WITHIN
                     and not seen.under(KINDS, near, event.asked - BACK_WITHIN, issue.at)):
-                yield Breach(4, "few_copies", f"{issue.id} has {issue.copies}: {event}")
+                yield late_stamp(seen, event, issue.at + BACK_WITHIN,
+                                 Breach(4, "few_copies", f"{issue.id} has {issue.copies}: {event}"))
 
 
 def may_be_forgotten(seen: Seen, event: Event, issue: Issue) -> bool:
@@ -94,7 +97,7 @@ def readings_and_alarms(seen: Seen) -> Iterator[Breach]:
                 yield Breach(4, "falsely_delivered", f"{issue.id}: {event}")
         elif (issue.urgent and seen.plan.gateways and event.asked > seen.zero + seen.plan.storm_from_s * SECOND
               and not seen.under(KINDS, seen.plan.devices, event.asked - CLEAR_WITHIN - BACK_WITHIN, seen.end)):
-            yield Breach(7, "not_delivered", f"{issue.id}: {event}")
+            yield late_stamp(seen, event, issue.at + BACK_WITHIN, Breach(7, "not_delivered", f"{issue.id}: {event}"))
 
 
 def stream(seen: Seen) -> Iterator[Breach]:
