@@ -74,6 +74,11 @@ class Plan:
     def sound(self) -> list[int]:
         return [device for device in self.devices if device not in self.liars]
 
+    @property
+    def impostors(self) -> list[int]:
+        """The liars that send beacons in their neighbours' names."""
+        return [liar for liar, lie in self.liars.items() if lie.how in ("twin", "wormhole")]
+
     def way_to(self, device: int) -> set[int]:
         """The fixed devices from the portal to this one."""
         if device in self.main:

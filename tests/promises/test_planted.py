@@ -6,7 +6,7 @@ from hashlib import sha256
 import verdicts
 from plan import FALL, LOST_DISKS, TWISTS, Lie, draw_plan
 from rows import SECOND, SURFACE, SYNCHRONIZED, Answer, Told
-from seen import Event, Failure, Fall, Held, Issue, Printed, Run, Said, Seen, Stock, Struck, Trial, Woke
+from seen import Event, Failure, Fall, Held, Issue, Printed, Run, Said, Seen, Sighting, Stock, Struck, Trial, Woke
 
 FIRST, SECOND_EVENT, END = 100 * SECOND, 101 * SECOND, 400 * SECOND
 
@@ -34,7 +34,7 @@ class Plans(unittest.TestCase):
 
 class Planted(unittest.TestCase):
     def setUp(self) -> None:
-        seen = self.seen = Seen(draw_plan(1, False, 0, ()), end=END, last_answers=[answer_at(END)])
+        seen = self.seen = Seen(draw_plan(1, False, 0, ()), end=END, last_answers=[Told(0, END, END, answer_at(END))])
         for device, (name, at) in enumerate((("a", FIRST), ("b", SECOND_EVENT))):
             seen.events.append(Event(device, name, b"", True, at, (at - 1000, at + 1000),
                                      [Issue(at + SECOND, name, 3, answer_at(at), b"record", b"")]))
@@ -203,6 +203,9 @@ class Planted(unittest.TestCase):
         self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
         self.expect("not_made_up")
         self.event.device, self.seen.plan.vehicles = self.seen.plan.size, 1
+        self.seen.sightings = [Sighting(300 * SECOND, self.event.device, 2 + self.seen.plan.reach)]
+        self.expect("not_made_up")
+        self.seen.sightings.append(Sighting(310 * SECOND, self.event.device, 3 + self.seen.plan.reach))
         self.expect()
         stock.archives["gateway0"].remove("a")
         self.seen.destroyed.append(Held(200 * SECOND, SURFACE, {"a"}))
@@ -275,5 +278,39 @@ class Planted(unittest.TestCase):
         self.expect("not_tight_mine_wide")
 
     def test_a_mine_that_stays_split(self) -> None:
-        self.seen.last_answers.append(answer_at(END)._replace(group=8))
+        self.seen.last_answers.append(Told(1, END, END, answer_at(END)._replace(group=8)))
         self.expect("not_mended")
+
+    def test_an_impostor_explains_only_vehicles_that_are_wide_for_a_while(self) -> None:
+        seen, vehicle = self.seen, self.seen.plan.size
+        seen.plan.sleeping, seen.plan.vehicles, seen.plan.liars = True, 1, {9: Lie("twin", 0)}
+        seen.answers = [Told(vehicle, END, END, answer_at(END)._replace(group_interval=None))]
+        seen.last_answers += seen.answers
+        self.expect("not_tight", "not_mended")
+        seen.answers += [Told(vehicle, at, at, answer_at(at)) for at in (END - 2 * SECOND, END - SECOND)]
+        self.expect("impostor_widens_a_vehicle")
+        seen.answers.append(seen.answers[0]._replace(device=8))
+        self.expect("impostor_widens_a_vehicle", "not_tight")
+        seen.plan.liars = {9: Lie("edge", 0)}
+        self.expect("not_tight", "not_mended")
+
+    def test_an_impostor_explains_only_the_doubts_of_a_vehicle_that_it_harried(self) -> None:
+        seen, vehicle = self.seen, self.seen.plan.size
+        seen.plan.vehicles, seen.plan.liars = 1, {2: Lie("wormhole", 0)}
+        self.event.failures = [Failure(FIRST + 1, "InDoubt", "")]
+        self.expect("not_issued")
+        self.event.device, seen.sightings = vehicle, [Sighting(FIRST, vehicle, 3 + seen.plan.reach)]
+        self.expect("not_issued")
+        seen.sightings = [Sighting(FIRST, vehicle, 2 + seen.plan.reach)]
+        self.expect("impostor_delays_a_vehicle")
+        self.event.failures = [Failure(FIRST + 1, "Refused", "")]
+        self.expect("not_issued")
+
+    def test_an_impostor_explains_a_late_copy_only_beside_it_and_of_what_is_archived(self) -> None:
+        stock = Stock(END, {0: {"a", "b"}, 1: {"a", "b"}, 2: {"b"}}, {"gateway0": {"a", "b"}})
+        self.seen.stocks, self.seen.destroyed = [stock], [Held(200 * SECOND, 2, {"a"})]
+        for steps, kind in ((1, "not_made_up"), (0, "impostor_delays_a_copy")):
+            self.seen.plan.liars = {self.seen.plan.reach + steps: Lie("twin", 0)}
+            self.expect(kind)
+        stock.archives["gateway0"].remove("a")
+        self.expect("not_made_up")
