@@ -14,7 +14,7 @@ from rig.inquiry import CONTROL, meshtime_run
 from rig.old_release import released
 
 
-def case(folder: Path) -> None:
+def case(folder: Path, in_the_next: bool = False) -> None:
     program = (BUILD if CONTROL else released("0.5")) / "bin/meshtime"
 
     def retire(archive: Path) -> None:
@@ -24,6 +24,9 @@ def case(folder: Path) -> None:
         must(program, "segments", "retire", archive, folder / "shelf", "--keep-days", 0)
 
     _, archive, retry, alarm = play(folder, retire)
+    if in_the_next:
+        meshtime_run("collect", folder / "next", archive)
+        archive = folder / "next"
     done = meshtime_run("--json", "compare", retry.id, alarm.id, "--archive", archive)
     require(done.returncode != 0 or json.loads(done.stdout)["order"] != "after",
             f"the shot came before the alarm, but `compare` says after, and exits 0: {done.stdout}{done.stderr}")
