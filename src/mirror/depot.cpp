@@ -211,19 +211,23 @@ std::optional<archive::Cursor> Depot::next_gap(Reading& reading) const {
   return reading.due.empty() ? std::nullopt : std::optional(reading.due.front().after);
 }
 
-void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_for_a_gap) {
-  require_same(*archive_.snapshot());
-  keep_roster(std::move(haul.roster), reading.gateway);
-  if (!is_live(*roster(), reading.gateway, sender)) throw std::runtime_error("its key has ended");
+void Depot::take_packs(Haul& haul, DeviceId gateway, bool may_be_old) {
   // It reads a gateway again after a loss, and its disk may hold only the days that it keeps.
-  if (!reading.at_end || is_for_a_gap) inquiry::drop_shelved(archive_, haul.packs);
+  if (may_be_old) inquiry::drop_shelved(archive_, haul.packs);
   if (!haul.packs.empty() || !haul.tries.empty()) {
     const Turns one(turns_, queue_, 1);
     // First, so that no consumer gets a retry without them.
     if (!haul.tries.empty()) archive_.add(inquiry::absent_try_items(archive_, haul.tries));
-    std::string refusal = intake_.take_packs(std::move(haul.packs), source_name(reading.gateway));
+    std::string refusal = intake_.take_packs(std::move(haul.packs), source_name(gateway));
     if (haul.problem.empty()) haul.problem = std::move(refusal);
   }
+}
+
+void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_for_a_gap) {
+  require_same(*archive_.snapshot());
+  keep_roster(std::move(haul.roster), reading.gateway);
+  if (!is_live(*roster(), reading.gateway, sender)) throw std::runtime_error("its key has ended");
+  take_packs(haul, reading.gateway, !reading.at_end || is_for_a_gap);
   if (!haul.retired.empty() || (!reading.lacked.empty() && (is_for_a_gap || host_now() >= reading.look_at))) {
     for (const auto& [log, places] : haul.retired) reading.lacked[log] = reading.lacked[log] | places;
     archive_.add({});

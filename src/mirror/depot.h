@@ -82,6 +82,7 @@ class Depot {
   };
 
   void follow_roster();
+  void take_packs(Haul& haul, DeviceId gateway, bool may_be_old);
   void note(Reading& reading, MeshTime reached);
   void save();
   /// Throws unless it has only grown since the start.
