@@ -141,6 +141,12 @@ class Planted(unittest.TestCase):
         self.event.issues.clear()
         self.expect("not_issued", "refused_but_logged")
 
+    def test_a_restart_for_an_era_that_was_seen_late_excuses_nothing_else(self) -> None:
+        self.seen.struck = [Struck("era", [0], 200 * SECOND, 201 * SECOND)]
+        for message, kinds in (("the device restarted for a new era", ()), ("no reply in time", ("not_issued",))):
+            self.event.failures = [Failure(150 * SECOND, "InDoubt", message)]
+            self.expect(*kinds)
+
     def test_a_second_stamp_needs_a_lost_disk_and_gets_no_row(self) -> None:
         self.event.issues.append(self.issue._replace(id="again", at=END))
         self.seen.fetched["again"] = b"record"

@@ -16,7 +16,7 @@ from host import edges_in
 from impostors import late_stamp
 from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
 from rows import SECOND, SURFACE, TICK, Told
-from seen import Event, Issue, Printed, Seen
+from seen import Event, Failure, Issue, Printed, Seen
 
 TRAILS_WITHIN = 60 * SECOND
 NOT_LOGGED = ("Refused", "Unreachable", "BadInput")
@@ -32,6 +32,11 @@ def the_time(seen: Seen) -> Iterator[Breach]:
             yield Breach(5, "false_wakeup", f"for {target}, late by {late}: {told}")
 
 
+def met_a_new_era(seen: Seen, event: Event, failure: Failure) -> bool:
+    """The storm knows of that restart only once the device answers again, which on a busy host is much later."""
+    return "restarted for a new era" in failure.message and seen.under(["era"], [event.device], failure.at, seen.end)
+
+
 def service(seen: Seen) -> Iterator[Breach]:
     yield from (Breach(7, "mishap", mishap) for mishap in seen.mishaps)
     yield from (Breach(6, "false_flag", f"by device {device}: {flag}") for device, flag in seen.flagging)
@@ -40,6 +45,7 @@ def service(seen: Seen) -> Iterator[Breach]:
         for failure in event.failures:
             since = event.bracket()[0] - BACK_WITHIN
             if not (seen.under((*OUTAGES, "free"), [event.device], since, failure.at)
+                    or met_a_new_era(seen, event, failure)
                     or failure.kind == "InDoubt" and seen.under(KINDS, near, since, failure.at)):
                 breach = Breach(7, "not_issued", str(event))
                 yield late_stamp(seen, event, failure.at, breach) if failure.kind == "InDoubt" else breach
