@@ -15,3 +15,5 @@ Leaving out a whole try is not so harmless. Widening the leaves of all tries to 
 The better way is a statement in the device's account for each retried event. [That was done](../bugs/verdicts/maker-leaves-out-a-first-try.md), and needed no new manifest.
 
 The rows of a bundle follow from these rules, so its version rose to 5. The second verifier words version 4 by the old rule, and gives a caution where today's differs.
+
+`first_drawn_history.py`, `second_drawn_history.py` and `third_drawn_history.py` in `tests/bugs/inquiry` each play a drawn history on daemons, and hold all the inquiry's answers against each other and the truth.

@@ -29,3 +29,5 @@ Within that doubt the survey proves nothing, and walks may still.
 A liar can say that the tunnel ends with it, which matters only in an unsurveyed ring. It can also spread doubt, so that up to 50 devices among junctions report exposure. Mines with junctions and no survey are reported as exposed.
 
 `Storm` in `src/device/log/storm_test.cpp` holds `copies`, `clear` and the report against the disks, in 60 mines: tunnels, rings and forks, with no survey, a stale one, a late one and a true one.
+
+`tests/bugs/records/plain_tunnel_gets_clear_with_no_survey.py` is the straight tunnel, with its survey taken away again.

@@ -18,7 +18,7 @@ Its word could still reach a gateway before theirs. It made its accusations afte
 
 ## Test
 
-`time/leaping_clock_accuses_nobody.py`, `MineViewTest.TheLoneWordOfADeviceThatTwoHaveFlaggedStopsNoBlast`, and `tests/bugs/suspects/broken_clock_stops_its_neighbours_blast.py`.
+`time/leaping_clock_accuses_nobody.py`, `MineViewTest.TheLoneWordOfADeviceThatTwoHaveFlaggedStopsNoBlast`, and `tests/bugs/suspects/broken_clock_stops_its_neighbours_blast.py`. That one keeps its marker, O439, as the same late flag can withhold a GO.
 
 ## Cost
 

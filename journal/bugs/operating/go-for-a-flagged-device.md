@@ -22,6 +22,8 @@ A clone that shares no neighbour with its original is still known only from repo
 
 In `tests/bugs/fleet`: `go_for_a_device_that_was_just_flagged.py`, `go_after_a_gateway_restarts.py`, `go_for_a_flagged_device_beyond_a_lost_cable.py`. `MineViewTest.WithholdingTheNeighboursAnswersNeverGivesAGo` tries every set of answers.
 
+`drawn_silences_never_give_a_go.py` withholds evidence in drawn ways, on whole programs. Version 0.5 fails it.
+
 ## Cost
 
 A question also takes the answers of the zone's fringe, or up to seven for a lone device. A neighbour that has just died delays it by up to 3.3 s.

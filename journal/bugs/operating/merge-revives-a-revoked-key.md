@@ -18,3 +18,5 @@ The rules of validity are as they were, so that stored rosters still open.
 ## Test
 
 `fleet/merge_lets_a_revoked_key_back_in.py`; `fleet/merge_shuts_out_a_live_unit.py`; `Merge.RevivesNoKeyAndLeavesEachLiveOneItsUnitWhateverNumberItHad`.
+
+`fleet/drawn_histories_keep_keys_and_zones.py` holds the rule through drawn changes, restores and merges. Version 0.5 fails it.

@@ -16,7 +16,7 @@ It names the key too. A claim of 0.5 is accepted from the gateway that had that 
 
 ## Test
 
-`KeptArchiveTest.AGatewayThatIsRenumberedKnowsItsArchiveByItsKey`.
+`KeptArchiveTest.AGatewayThatIsRenumberedKnowsItsArchiveByItsKey`, and `fleet/merge_stops_two_gateways.py`.
 
 ## Cost
 

@@ -18,6 +18,8 @@ Room is judged as it will be once the sent ones are gone. An unsent alarm is nev
 
 `tests/bugs/suspects/freed_stamps_never_reach_the_stream.py`.
 
+`archive/free_calls_delivered_stamps_unsent.py` was written for a report that the command called delivered stamps unsent. It did not reproduce that, and nothing was changed for it.
+
 ## Cost
 
 None.

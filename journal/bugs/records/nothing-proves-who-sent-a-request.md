@@ -18,6 +18,8 @@ Requests are sealed: see [the decision](../../records/sealed-requests.md).
 
 `tests/bugs/guards/one_burst_of_questions_stops_all_alarms.py` and `tests/bugs/guards/forged_word_ends_the_holders_duty.py` and `tests/bugs/guards/stranger_reads_a_devices_log.py` and `tests/bugs/guards/revoked_key_puts_sound_stamps_in_doubt.py`.
 
+`records/stranger_ends_no_holders_duty.toml` simulates radios with no key, and then a fall.
+
 ## Cost
 
 10 bytes on each upload, and on each request that needs a seal.

@@ -18,6 +18,8 @@ All go by `Safety`. Only a mine of at most 20 fixed devices does not report what
 
 `tests/bugs/suspects/one_gateways_word_ends_the_holders_duty.py` and `tests/bugs/suspects/lone_gateway_hides_exposure.py` and `tests/bugs/suspects/clear_with_a_dead_far_holder.py`.
 
+`records/lying_gateway_makes_nothing_clear.toml` simulates a gateway that keeps nothing.
+
 ## Cost
 
 With one gateway, far holders are now checked, and heirs make far copies.

@@ -1,6 +1,6 @@
 # R167: An archive that loses a lone receipt is not sent it again
 
-It is what remains of R160. Its fixer (a model) found it by reading, and it has been shown only in a unit test.
+It is what remains of R160. The model that fixed that found it by reading, and it has been shown only in a unit test.
 
 ## How it showed
 

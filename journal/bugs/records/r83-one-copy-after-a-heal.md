@@ -28,6 +28,8 @@ In `src/device/log`: `NearDebt.AStampJustAfterACutHealsHasThreeCopies`, `.AStamp
 `.ADeviceThatIsCutOffKeepsUpWithAClientThatAsksOneAfterAnother`, and `.AStampThatWasIssuedShortIsCopiedAsSoonAsTheNeighboursAreHeard`. What is left is in
 `NearDebt.DISABLED_AStampJustAfterACutHealsHasThreeCopiesThoughItsClientIsInAHurry`.
 
+That part is open as R428. An independent tester of suspected bugs (a model) showed it on daemons: `suspects/one_copy_after_a_heal.py`.
+
 ## Cost
 
 A lone stamp of a device that is cut off takes about a second. The lossy starts were not run again.

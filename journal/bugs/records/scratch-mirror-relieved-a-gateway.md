@@ -14,7 +14,7 @@ Any one collector's word was enough, and one host's date gave a segment's age.
 
 A gateway waits up to 30 more days for every collector that began to mirror it earlier. Waiting for later ones too would let each laptop hold the relief up. A segment is old only by its last stamps too, and by the mirror's date as well as the gateway's.
 
-**Still open:** a scratch mirror with the same key as the mine's is not told from it.
+A scratch mirror with the same key as the mine's [needed another fix](scratch-mirror-with-the-same-key.md).
 
 ## Test
 

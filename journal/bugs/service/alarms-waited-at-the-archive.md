@@ -18,6 +18,8 @@ A consumer waits a second for the index of tries, and then makes its own. Whiche
 
 `tests/bugs/clients/paused_consumer_holds_up_alarms.py`, `tests/bugs/clients/keyed_alarm_waits_for_the_whole_archive.py`, `tests/bugs/clients/polling_consumer_waits_for_the_whole_archive.py`, `tests/bugs/guards/one_burst_of_questions_stops_all_alarms.py`.
 
+`archive/alarm_waits_behind_a_relief.py` covers the mirror's thread.
+
 ## Cost
 
 A consumer that makes its own index reads the archive through.

@@ -55,3 +55,5 @@ Its cost is in [radio-version-4.md](../../air/radio-version-4.md).
 ## Test
 
 In `tests/bugs/radio`: `stamps_on_two_channels.py`, `stamps_on_four_channels.toml` and `stamps_under_heavy_loss.py`. The old code waits 11 s and 20 s in the first two, and leaves 138 stamps unissued in the third.
+
+Open, as S582: with [the budgets](../../air/budgets-for-late-traffic.md), one of 20 seeds of `stamps_on_two_channels.py` was over its limit, against none before. The failure was marked as expected. Its cause was not traced, and a regression is not ruled out.

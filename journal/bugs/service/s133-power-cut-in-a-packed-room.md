@@ -16,3 +16,5 @@ Open: `tests/bugs/radio/power_cut_in_a_room.py`
 
 Such a room now [sends no maps](../../air/fronts.md#one-channel), and a device that few hear leaves its slot sooner. Invitations are also repeated sooner. These were not measured singly.
 Seeds 21 to 40 all pass. On them, 95% of the devices have a time again 43 to 156 s after the power is back.
+
+Open, as S780: after later changes to the air, one device on one seed of `power_cut_in_a_room.py` lost touch for half a minute. The failure was marked as expected. Its cause was not traced, and a regression is not ruled out.

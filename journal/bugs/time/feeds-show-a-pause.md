@@ -23,3 +23,5 @@ Two feeds that leap ahead together, which is beyond the assumptions, now move th
 ## Test
 
 `Restart.FeedsThatShowAPause*`, `time/feeds_show_a_pause_of_all_guests.py`
+
+Open: `suspects/paused_guest_signs_wrong_times.py` (V433) and `suspects/paused_hypervisor_gives_a_false_gap.py` (V434).

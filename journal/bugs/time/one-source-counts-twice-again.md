@@ -13,3 +13,5 @@ Still open, as T560: devices of 0.5 count a shared server twice, and upgraded ne
 ## Cost
 
 Bounds on true time lose one hop's tip beside NTP anchors. A lying anchor that names two sound ones' servers makes all three count once, until it is flagged. That can unanchor a mine, but makes no answer wrong.
+
+Open: `time/half_upgraded_mine_obeys_one_server.py` (T560).

@@ -8,4 +8,4 @@ Found by an independent tester of the inquiry (a model).
 
 **Fix.** A reading between two dated ones is no earlier than the first, and no later than the second. The finder proposed to drop discredited accusers before looking for a pair. That would have hidden the wrong date, and could drop a true accusation, so it was not built.
 
-**Test.** `tests/bugs/inquiry/leaps_doubt_no_simulated_neighbour.py`, and the find itself, as processes.
+**Test.** `tests/bugs/inquiry/leaps_doubt_no_simulated_neighbour.py`, and the find itself, as processes: `leaps_put_a_sound_neighbour_in_doubt.py`.

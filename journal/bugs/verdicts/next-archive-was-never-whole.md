@@ -16,7 +16,7 @@ A retired segment keeps the latest time of its stamps, and the gateway sends tha
 
 ## Test
 
-`tests/bugs/public/next_archive_is_whole_after_its_margin.py`. The tester's case asks about a time 70 s after the start, and still fails: any gap is widened by 160 s, as the stamp after it may be of an old capture.
+`tests/bugs/public/next_archive_is_whole_after_its_margin.py`. The tester's case, `next_archive_is_never_whole.py`, asks about a time 70 s after the start, and still fails, as V380: any gap is widened by 160 s, as the stamp after it may be of an old capture.
 
 ## Cost
 

@@ -10,4 +10,4 @@ Found by a reviewer of the inquiry (a model).
 
 **Cost.** Nearby stamps that are under about 200 us apart are `cannot tell` again, as in 0.4, and a program that wants the tight gap must read `with_trails_*`. That gap can still be forged, and says so.
 
-**Test.** `tests/bugs/inquiry/a_link_forged_at_both_ends.py`. `trails_forged_in_turn.py` and `test_pairs.py` hold the gap with trails to their old limits.
+**Test.** `tests/bugs/inquiry/a_link_forged_at_both_ends.py`. `trails_forged_in_turn.py` and `test_pairs.py` hold the gap with trails to their old limits. `gap_with_trails_forged_at_both_ends.py` forges that gap.

@@ -1,0 +1,11 @@
+# R781: A fall near a gateway at its limit takes old stamps
+
+An independent reviewer of the tests (a model) found that the case of [R5](r5-no-far-copy-near-a-busy-gateway.md) hid any loss at four stamps a second, as it always failed at six. The two loads now have a case each.
+
+**How it showed.** At four a second among sleepers on one channel, a large fall sometimes takes stamps that are over a minute old. They were reported as exposed.
+
+**Cause.** Not traced apart from R5.
+
+**Fix.** Not tried, so it is open.
+
+**Test.** `records/fall_near_a_gateway_at_its_limit.py`, an expected failure.
