@@ -54,6 +54,14 @@ class Planted(unittest.TestCase):
         self.seen.answers.append(Told(5, FIRST, FIRST, answer_at(FIRST + 300_000)))
         self.expect("time_line", "group_time_line", "true_bounds", "anchored")
 
+    def test_a_capture_from_before_a_start_has_no_rate_in_it_but_must_not_be_later(self) -> None:
+        self.seen.answers = [Told(0, SECOND_EVENT, SECOND_EVENT, answer_at(SECOND_EVENT))]
+        before = answer_at(FIRST)._replace(counter=-SECOND // 2, time=FIRST + 10**6, interval=(FIRST, END))
+        self.event.issues[0] = self.issue._replace(answer=before)
+        self.expect()
+        self.event.issues[0] = self.issue._replace(answer=before._replace(time=END))
+        self.expect("backward")
+
     def test_only_a_lone_copy_may_go_with_its_disk(self) -> None:
         del self.seen.timeline[0]
         self.seen.struck.append(Struck("wipe", [0], 200 * SECOND, 201 * SECOND))

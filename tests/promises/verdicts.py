@@ -22,9 +22,14 @@ TRAILS_WITHIN = 60 * SECOND
 NOT_LOGGED = ("Refused", "Unreachable", "BadInput")
 
 
+def told_by(event: Event, issue: Issue) -> Told:
+    """A negative counter is of an instant before its start, so its `time` is no reading of that start's clock."""
+    (since, until), answer = event.captured or (event.asked, issue.at), issue.answer
+    return Told(event.device, since, until, answer._replace(boot=since) if answer.counter < 0 else answer)
+
+
 def the_time(seen: Seen) -> Iterator[Breach]:
-    stamped = [Told(event.device, *(event.captured or (event.asked, issue.at)), issue.answer)
-               for event, issue in seen.stamps()]
+    stamped = [told_by(*stamp) for stamp in seen.stamps()]
     yield from time_promises.breaches([row for row in (*seen.answers, *stamped) if row.answer.boot])
     for told, target, late in seen.wakeups:
         if (told.answer.time or 0) < target or told.answer.anchored and time_promises.misses_true_time(
