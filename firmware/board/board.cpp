@@ -96,6 +96,9 @@ extern "C" {
   return 0;
 }
 
+/// Only the C++ library's comparison of types names this. Newlib's own is unrolled to 700 bytes.
+[[gnu::used]] int strcmp(const char* one, const char* other) { return std::string_view(one).compare(other); }
+
 /// The C++ library calls this when it has no memory, or would have thrown.
 [[gnu::used]] void abort() {
   complain("aborted\n");

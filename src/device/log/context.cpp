@@ -25,7 +25,7 @@ void Context::set_credentials(RosterPtr roster, const KeyPair& key) {
 Context::Census Context::census() const {
   if (census_) return *census_;
   Census found;
-  for (DeviceId device = 0; found.gateways < 2 || found.fixed <= kDevicesInAFall; ++device) {
+  for (DeviceId device = 0; found.gateways < 3 || found.fixed <= kDevicesInAFall; ++device) {
     const std::optional<RosterEntry> entry = roster().entry(device);
     if (!entry) break;
     found.gateways += entry->gateway && !entry->revoked ? 1U : 0U;

@@ -388,6 +388,81 @@ TEST(FarDebt, HoldersReportADeadIssuersStampsWhileTheyCannotGetThemClear) {
   for (const Receipt& receipt : issued.receipts) EXPECT_EQ(mesh.report(receipt.holder).exposed, 0U);
 }
 
+/// A surveyed tunnel makes a hairpin, and has a clear stamp at its end.
+class Hairpin : public testing::Test {
+ protected:
+  static constexpr DeviceId kNear = 5;
+  static constexpr DeviceId kFar = 17;
+
+  void SetUp() override {
+    mesh.is_parted = [this](DeviceId a, DeviceId b) {
+      return std::max(a, b) - std::min(a, b) > 3 &&
+             !(has_crosscut && std::min(a, b) == kNear && std::max(a, b) == kFar);
+    };
+    for (const LogMesh::Node& node : mesh.nodes) mesh.wipe(node.device);
+    mesh.survey();
+    mesh.run(30 * kSecond);
+    mesh.stamp(0);
+    mesh.run(kClearWithin);
+    ASSERT_EQ(mesh.report(0).exposed, 0U);
+  }
+
+  bool has_crosscut = false;
+  LogMesh mesh{28};
+};
+
+TEST_F(Hairpin, ADeviceThatSleptThroughANewCrosscutCallsNothingClearAsItWakes) {
+  std::unique_ptr<Log> frozen = std::move(mesh.nodes[0].log);
+  has_crosscut = true;
+  mesh.run(kClearWithin);
+  mesh.nodes[0].log = std::move(frozen);
+  for (int look = 0; look < 300; ++look) {
+    mesh.run(kSecond / 10);
+    ASSERT_EQ(mesh.report(0).exposed, 1U) << look;
+  }
+}
+
+TEST_F(Hairpin, DISABLED_ACrosscutIsRememberedThoughOneEndDiesAndTheOtherRestarts) {
+  has_crosscut = true;
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  ASSERT_EQ(mesh.report(0).exposed, 1U);
+  mesh.stop(kFar);
+  mesh.start(kNear);
+  mesh.run(3 * kClearWithin);
+  EXPECT_EQ(mesh.report(0).exposed, 1U) << "the cross-cut is forgotten";
+}
+
+TEST(ArchiveDebt, ADestroyedGatewaySoonMakesNothingClearAndCountsAgainIfItWasOnlyOff) {
+  for (const bool cabled : {true, false}) {
+    LogMesh mesh(26, 1, {0, 25}, 3);
+    mesh.nodes[0].cabled = cabled;
+    mesh.run(kClearWithin);
+    const StampResult issued = mesh.await(mesh.stamp(3));
+    mesh.run(400 * kSecond);
+    ASSERT_EQ(mesh.archived(25, {issued}), 1U);
+    for (DeviceId device = 15; device <= 25; ++device) mesh.stop(device);
+    mesh.run(105 * kSecond);
+    EXPECT_NE(mesh.get(3, issued.id).clear, true) << cabled;
+    if (cabled) {
+      EXPECT_EQ(mesh.report(3).exposed, 1U);
+    }
+    for (DeviceId device = 15; device <= 25; ++device) mesh.start(device);
+    mesh.run(2 * kClearWithin);
+    EXPECT_EQ(mesh.report(3).exposed, 0U) << cabled;
+  }
+}
+
+TEST(ArchiveDebt, AnAlarmCrossesACutCableThoughTheThirdGatewayComesLateInTheRoster) {
+  for (const DeviceId last : {19U, 25U}) {
+    LogMesh mesh(last + 1, 1, {0, 1, last}, 3);
+    mesh.nodes[last].cabled = false;
+    mesh.run(2 * kClearWithin);
+    const StampResult alarm = mesh.alarm(3).first;
+    mesh.run(30 * kSecond);
+    EXPECT_EQ(mesh.archived(last, {alarm}), 1U) << last;
+  }
+}
+
 TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {
   for (const bool revoked : {true, false}) {
     LogMesh mesh(6, 1, {0});

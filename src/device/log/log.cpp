@@ -28,7 +28,8 @@ struct Log::Parts {
 
   void on_packet(net::Packet packet) {
     if (packet.topic != net::Packet::Topic::request) return books.replicator.on_reply(packet);
-    if (packet.heading.rule != net::Heading::Rule::inward) return books.holder.on_request(std::move(packet));
+    if (packet.heading.rule != net::Heading::Rule::inward)
+      return books.holder.on_request(std::move(packet), context.now - network.surroundings.listened());
     desk.on_request(std::move(packet));
   }
 

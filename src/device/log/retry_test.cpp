@@ -314,16 +314,50 @@ TEST(RetryKey, ANewOneDoesNotWaitOnASoundDiskNorForOneMissingNeighbour) {
   EXPECT_EQ(mesh.stamp_batch(10, 2, 1)[0].copies, 1);
 }
 
-TEST(RetryKey, WaitsForARestoreThatADiskHasHeldUp) {
+/// Device 0 starts on an empty disk, and these disks stall once so many of its entries are back.
+void expect_a_retry_to_outlast(Nanos stall, std::uint64_t back, const std::vector<DeviceId>& disks) {
   LogMesh mesh(4);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 200, true);
   mesh.wipe(0);
-  while (mesh.report(0).restored < 2) mesh.run(kMillisecond);
+  while (mesh.report(0).restored < back) mesh.run(kMillisecond);
   const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
-  mesh.nodes[0].stalled = true;
-  mesh.run(14 * kSecond);
-  mesh.nodes[0].stalled = false;
-  EXPECT_EQ(mesh.await(retry).id, issued[0].id);
+  for (const DeviceId device : disks) mesh.nodes[device].stalled = true;
+  mesh.run(stall);
+  for (const DeviceId device : disks) mesh.nodes[device].stalled = false;
+  EXPECT_EQ(mesh.await(retry).id, issued[0].id)
+      << "it is stamped again: " << stall / kSecond << " s, " << back;
+}
+
+TEST(RetryKey, WaitsForARestoreThatADiskHasHeldUp) {
+  for (const Nanos seconds : {14, 90}) {
+    for (const std::uint64_t back : {0U, 2U}) expect_a_retry_to_outlast(seconds * kSecond, back, {0});
+  }
+}
+
+TEST(RetryKey, WaitsForARestoreThatAllDisksHaveHeldUp) {
+  for (const std::uint64_t back : {0U, 2U}) expect_a_retry_to_outlast(90 * kSecond, back, {0, 1, 2, 3});
+}
+
+TEST(RetryKey, DISABLED_WaitsForHoldersWhoseDisksHaveStalled) {
+  expect_a_retry_to_outlast(30 * kSecond, 0, {1, 2, 3});
+}
+
+TEST(RetryKey, ThatWaitsForASlowRestoreHoldsUpNoAlarm) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 200, true);
+  mesh.wipe(0);
+  while (mesh.report(0).restored < 2) mesh.run(kMillisecond);
+  LogMesh::Node& node = mesh.nodes[0];
+  const auto restore_slowly_for = [&, began = mesh.now](Nanos span) {
+    for (const Nanos end = mesh.now + span; mesh.now < end; mesh.run(kMillisecond))
+      node.stalled = static_cast<Nanos>(mesh.report(0).restored) * kSecond / 5 > mesh.now - began;
+  };
+  const std::uint64_t keyed = mesh.stamp(0, LogMesh::nth_key(1000));
+  restore_slowly_for(21 * kSecond);
+  ASSERT_FALSE(mesh.results.contains(keyed));
+  node.log->stamp({.ticket = ++mesh.last_ticket, .at = node.counter(), .urgent = true}, node.now());
+  restore_slowly_for(10 * kSecond);
+  EXPECT_EQ(mesh.results[mesh.last_ticket].copies, 3);
 }
 
 TEST(RetryKey, ComesBackFromVehicles) {

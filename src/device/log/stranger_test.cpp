@@ -90,6 +90,30 @@ TEST(Stranger, CannotEndTheHoldersDutyWithWhatTheIssuerSaidBeforeARelapse) {
   }
 }
 
+TEST(Relapse, ThatAHolderHasAcknowledgedOutlastsItsPowerCut) {
+  LogMesh mesh(40, 1, {}, 4);
+  mesh.survey();
+  mesh.run(30 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(4));
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  const DeviceId holder = issued.receipts.at(0).holder;
+  bool is_told = false;
+  mesh.nodes[holder].on_packet = [&](Bytes& message) {
+    Reader in(message);
+    is_told = is_told || decode_request(net::read_packet(in).body).value_or(Request{}).owed_again;
+    return true;
+  };
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 12) != (b < 12); };
+  mesh.wipe(mesh.holders_of(issued).back());
+  for (int second = 0; second < 300 && !is_told; ++second) mesh.run(kSecond);
+  ASSERT_TRUE(is_told);
+  mesh.run(kSecond);
+  mesh.stop(4);
+  mesh.start(holder);
+  mesh.run(2 * kClearWithin);
+  EXPECT_EQ(mesh.report(holder).exposed, 1U);
+}
+
 TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
   LogMesh mesh(3, 1, {0});
   Context liar({1, 9, test_key(1), mesh.roster}, mesh.nodes[1], mesh.nodes[1].air, {});
@@ -110,6 +134,64 @@ TEST(Liar, CannotHaveOneMessageFillAGatewaysMemoryWithCopiesOfItsEvidence) {
   EXPECT_LT(mesh.nodes[0].archive.bytes(), 10 * kMaxMessageBytes);
 }
 
+/// Device 4 is the collector.
+bool collect(LogMesh& mesh, const Receipt& of_the_first_entry) {
+  Acknowledgement collected{of_the_first_entry.log, 0, 1, 4};
+  collected.last = of_the_first_entry.hash;
+  collected.signature = ed25519().sign(test_key(4), signed_bytes(collected));
+  LogMesh::Node& issuer = mesh.nodes[collected.log.device];
+  return issuer.log->acknowledge(collected, issuer.now()).value;
+}
+
+bool is_a_collectors_word(const Bytes& message) {
+  Reader in(message);
+  const std::optional<Request> request = decode_request(net::read_packet(in).body);
+  return request && !request->acknowledgement.empty();
+}
+
+TEST(OldWord, OfACollectorIsVoidAfterAShortPauseOfItsHolder) {
+  for (const bool pauses : {false, true}) {
+    LogMesh mesh(4);
+    const StampResult issued = mesh.await(mesh.stamp(3));
+    mesh.run(kClearWithin);
+    LogMesh::Node& holder = mesh.nodes[issued.receipts.at(0).holder];
+    // The first only learns the epoch.
+    std::vector<Bytes> words;
+    holder.on_packet = [&](Bytes& message) {
+      if (is_a_collectors_word(message)) words.push_back(message);
+      return words.size() < 2;
+    };
+    ASSERT_TRUE(collect(mesh, issued.receipts[0]));
+    mesh.run(2 * kSecond);
+    ASSERT_EQ(words.size(), 2U);
+    mesh.stop(3);
+    std::unique_ptr<Log> frozen;
+    if (pauses) std::swap(frozen, holder.log);
+    mesh.run(4 * kSecond);
+    if (pauses) std::swap(frozen, holder.log);
+    holder.log->on_message(3, MessageKind::record, words[1], holder.now());
+    mesh.run(kSecond);
+    EXPECT_EQ(mesh.on_disk(holder.device, {issued}), pauses ? 1U : 0U);
+  }
+}
+
+TEST(OldWord, DISABLED_OfACollectorErasesNoLastCopyThoughTheIssuerHasNotHeardOfTheLoss) {
+  LogMesh mesh(4, 1, {0});
+  mesh.run(kClearWithin);
+  const StampResult issued = mesh.await(mesh.stamp(3));
+  mesh.run(kClearWithin);
+  const DeviceId holder = std::max(issued.receipts.at(0).holder, issued.receipts.at(1).holder);
+  mesh.stop(holder);
+  ASSERT_TRUE(collect(mesh, issued.receipts[0]));
+  mesh.run(kClearWithin);
+  ASSERT_EQ(mesh.holders_of(issued), std::vector{holder});
+  mesh.stop(0);
+  mesh.nodes[0].archive = {};
+  mesh.start(holder);
+  mesh.run(2 * kClearWithin);
+  EXPECT_GT(mesh.disks_with(issued), 0) << "the last copy is erased";
+}
+
 TEST(OldWord, OfACollectorThatWaitedForItsHolderToRestartIsNotSealedAgain) {
   LogMesh mesh(4, 1, {0});
   mesh.run(kClearWithin);
@@ -118,16 +200,11 @@ TEST(OldWord, OfACollectorThatWaitedForItsHolderToRestartIsNotSealedAgain) {
   const DeviceId holder = std::max(issued.receipts.at(0).holder, issued.receipts.at(1).holder);
   std::vector<Bytes> held_up;
   mesh.nodes[holder].on_packet = [&](Bytes& message) {
-    Reader in(message);
-    const std::optional<Request> request = decode_request(net::read_packet(in).body);
-    if (!request || request->acknowledgement.empty()) return true;
+    if (!is_a_collectors_word(message)) return true;
     held_up.push_back(message);
     return false;
   };
-  Acknowledgement collected{issued.receipts[0].log, 0, 1, 4};
-  collected.last = issued.receipts[0].hash;
-  collected.signature = ed25519().sign(test_key(4), signed_bytes(collected));
-  ASSERT_TRUE(mesh.nodes[3].log->acknowledge(collected, mesh.nodes[3].now()).value);
+  ASSERT_TRUE(collect(mesh, issued.receipts[0]));
   mesh.run(2 * kSecond);
   mesh.nodes[0].archive = {};
   mesh.nodes[0].tallies.clear();

@@ -12,6 +12,8 @@ constexpr std::size_t kMaxEditions = 64;
 /// A gateway can start so many reviews at once, and one more each `kNoHurry`.
 constexpr Nanos kReviewsAtOnce = 4;
 constexpr Nanos kNoHurry = 300 * kSecond;
+/// Two of a gateway's rounds.
+constexpr Nanos kMissedAfter = kHealthPeriod + net::Routes::kOverdueAfter;
 /// Behind so many entries, each checkpoint goes at once.
 constexpr Seq kWorthACheckpoint = 64;
 
@@ -51,7 +53,7 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
   // An archive that has failed is as good as silent.
   if (!first && heard.failed) return false;
   const bool back = !first && !heard.gone_at.is_set();
-  heard.gone_at = context_.now + kGoneAfter;
+  heard.gone_at = context_.now + kMissedAfter;
   if (first || back) return back || !is_familiar;
   if (heard.edition == advert.edition || heard.paid_at - context_.now > (kReviewsAtOnce - 1) * kNoHurry)
     return false;
@@ -68,7 +70,7 @@ bool ArchiveWatch::has_lost_a_gateway() {
       return log.second.copy_at(device, Copy::Kind::archive) != nullptr;
     };
     const bool counted = std::ranges::any_of(store_.own_logs(), counts_on_it);
-    heard.gone_at = counted ? Deadline() : context_.now + kGoneAfter;
+    heard.gone_at = counted ? Deadline() : context_.now + kMissedAfter;
     lost = lost || counted;
   }
   return lost;
@@ -93,8 +95,12 @@ void ArchiveWatch::on_roster() {
 
 void ArchiveWatch::on_round(const net::Advert& advert) {
   if (!store_.loaded()) return;
+  // After an outage, the gateways are not all heard again at once.
+  if (std::exchange(rounds_until_, context_.now + net::Routes::kOverdueAfter) < context_.now) {
+    for (auto& [gateway, heard] : editions_) heard.gone_at = std::max<Deadline>(heard.gone_at, rounds_until_);
+  }
   const bool changed = note_edition(advert);
-  if (has_lost_a_gateway() || changed || context_.now >= review_at_) {
+  if (changed || context_.now >= review_at_) {
     review_all();
     const auto holds_up_stamps = [&](const auto& log) {
       return log.first.stream == Stream::stamps && log.first.boot != context_.boot() &&
@@ -288,6 +294,10 @@ void ArchiveWatch::note_unheard(const LogId& log, const std::vector<Copy>& fresh
 }
 
 void ArchiveWatch::run() {
+  if (context_.now < rounds_until_ && has_lost_a_gateway()) {
+    review_all();
+    look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
+  }
   if (!next_timer().due(context_.now)) return;
   look_at_.clear();
   const net::Route* route = archives_.first();

@@ -71,7 +71,7 @@ class ArchiveWatch {
   void review_all();
   /// True if the gateway is new, or its archive may have changed.
   bool note_edition(const net::Advert& advert);
-  /// True once for each gateway that is counted on, and has been silent for `kGoneAfter`.
+  /// True once for each gateway that is counted on, and has missed two rounds.
   bool has_lost_a_gateway();
   /// Where nobody has supplied a damaged copy, the archives may show that it is not needed.
   void adopt_damaged();
@@ -100,6 +100,7 @@ class ArchiveWatch {
   Deadline look_at_;
   Uptime quiet_until_;
   Uptime review_at_;
+  Uptime rounds_until_;  ///< Until then, some gateway's are not overdue.
   unsigned rounds_since_review_ = 0;
   std::optional<Checkpoint> checkpoint_;  ///< Waiting to go.
   Uptime checkpoint_at_;

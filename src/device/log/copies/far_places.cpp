@@ -53,7 +53,8 @@ void FarPlaces::forget() {
 }
 
 void FarPlaces::run() {
-  has_listened_ = has_listened_ || surroundings_.knows_places();
+  const bool has_kept_up = context_.now - std::exchange(ran_at_, context_.now) < kListsSpreadIn;
+  has_listened_ = (has_listened_ && has_kept_up) || surroundings_.knows_places();
   // A device that was frozen may have missed the news of an opening.
   const Nanos listened = surroundings_.listened();
   if (std::exchange(listened_, listened) > listened) forget();

@@ -41,8 +41,9 @@ class FarPlaces {
   Deadline look_at_ = Uptime{};  ///< Not set during a walk.
   Replicator::Ticket walking_ = 0;
   Uptime opened_at_;
+  Uptime ran_at_;
   Nanos listened_ = 0;         ///< At the last run.
-  bool has_listened_ = false;  ///< For long enough since its start to have heard of any doubt of the survey.
+  bool has_listened_ = false;  ///< For any doubt of the survey, since its start or a long pause.
 };
 
 }  // namespace meshtime

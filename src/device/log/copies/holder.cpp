@@ -29,7 +29,8 @@ bool RequestReader::is_old_neighbour(const net::Packet& packet, bool proven) {
   return false;
 }
 
-std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet, std::uint64_t base) {
+std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet, std::uint64_t base,
+                                                         Uptime woke) {
   std::optional<Request> request = decode_request(packet.body);
   const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
   if (!request) return std::nullopt;
@@ -37,7 +38,7 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   const bool dated = must_be_fresh(*request, along && packet.behind.size() > 1);
   const bool recent = must_be_recent(*request);
   // Neither this epoch nor the last is ever the one that does not age.
-  if (recent) base += static_cast<std::uint64_t>(context_.now.ns / kRecentEpoch) + 2;
+  if (recent) base += static_cast<std::uint64_t>(woke.ns + context_.now.ns / kRecentEpoch) + 2;
   const bool proven =
       packet.behind.empty() ||
       seals_.is_proven(sender, packet, dated ? std::optional(base) : std::nullopt, request->wants_receipt) ||
@@ -95,11 +96,11 @@ int Holder::rivals() const {
       std::ranges::count_if(askers_, [&](const auto& asker) { return context_.now - asker.second < span; }));
 }
 
-void Holder::on_request(net::Packet packet) {
+void Holder::on_request(net::Packet packet, Uptime woke) {
   if (!store_.loaded() || packet.behind.empty() || context_.is_revoked(packet.behind.front()) ||
       in_hand_.size() >= kMaxInHand)
     return forwarder_.send(packet.reply(Topic::failure));
-  auto opened = reader_.open(packet, context_.boot());
+  auto opened = reader_.open(packet, context_.boot(), woke);
   if (!opened) return;
   // Far copies are among the unproven, as their sender cannot know who will take them.
   const bool proven = opened->payer != RequestReader::kUnproven;
@@ -129,6 +130,7 @@ void Holder::on_request(net::Packet packet) {
   task->busy = request.inventory && !store_.lists_all();
   in_hand_.insert(task->payer);
   if (log.device == asker) store_.relieve(log, request.clear_before, request.owed_again);
+  if (request.owed_again) await_sync(task);
   for (const StoredEntry& entry : task->entries) keep_unless_held(task, entry);
   const auto checkpoint = decode_checkpoint(request.checkpoint);
   if (checkpoint && checkpoint->log == log && checkpoint->size > store_.state(log).checkpoint &&
@@ -137,6 +139,11 @@ void Holder::on_request(net::Packet packet) {
   free(task);
   task->thread.log = log;
   direct ? supply(task) : prove(task);
+}
+
+void Holder::await_sync(const TaskPtr& task) {
+  ++task->holds;
+  context_.disk.write({}, DiskQueue::OnFailure::drop, [this, task](DiskResult&) { release(task); });
 }
 
 /// A replay must cost no space, and a fork must not replace the first entry.
@@ -176,7 +183,7 @@ void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
     task->no_room = true;
     if (task->request.archived) return;
     ++declined_;
-    declining_until_ = context_.now + 60 * kSecond;
+    declining_until_ = context_.now + kDeclineIsNews;
   };
   if (!context_.disk.failure(context_.now).empty() || !store_.has_room(entry.parcel, task->request.archived))
     return decline();

@@ -30,8 +30,8 @@ class RequestReader {
       : context_(context), forwarder_(forwarder), most_senders_(most_senders) {}
 
   /// Absent if the request is malformed or stale, or lacks something. The sender is then told so. See
-  /// `SealChecker::epoch` for the base.
-  std::optional<Opened> open(const net::Packet& packet, std::uint64_t base);
+  /// `SealChecker::epoch` for the base. Nothing that `must_be_recent` outlasts a pause that ended at `woke`.
+  std::optional<Opened> open(const net::Packet& packet, std::uint64_t base, Uptime woke = {});
   /// Makes an unsigned receipt extend the last one for its issuer, if that has asked for it.
   void chain(Receipt& receipt, const Entry& entry);
 
@@ -52,6 +52,8 @@ class Holder {
   /// Requests that wait for the disk, and those of one asker.
   static constexpr std::size_t kMaxInHand = 128;
   static constexpr std::size_t kMaxInHandOfOne = 16;
+  /// Both sides warn for this long.
+  static constexpr Nanos kDeclineIsNews = 60 * kSecond;
 
   struct Events {
     /// A neighbour may have fewer copies than it had.
@@ -67,7 +69,7 @@ class Holder {
         forwarder_(forwarder),
         events_(std::move(events)) {}
 
-  void on_request(net::Packet packet);
+  void on_request(net::Packet packet, Uptime woke);
 
   /// The entries turned away for lack of room, and whether one was in the last minute.
   [[nodiscard]] std::uint64_t declined() const { return declined_; }
@@ -90,6 +92,8 @@ class Holder {
   };
   using TaskPtr = std::shared_ptr<Task>;
 
+  /// A disk that fails keeps trying, and the issuer tells any new start again.
+  void await_sync(const TaskPtr& task);
   void keep_unless_held(const TaskPtr& task, const StoredEntry& entry);
   void keep(const TaskPtr& task, const StoredEntry& entry, bool fork);
   Receipt sign_for(const OpenedEntry& open);

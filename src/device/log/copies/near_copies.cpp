@@ -71,7 +71,9 @@ std::vector<const RadioPeer*> NearCopies::willing(bool archived) const {
 std::vector<DeviceId> NearCopies::full_neighbours() const {
   std::vector<DeviceId> full;
   for (const auto& [device, record] : records_) {
-    if (record.full && context_.peer(device) != nullptr) full.push_back(device);
+    if (record.full && context_.now < record.left_alone_until + Holder::kDeclineIsNews &&
+        context_.peer(device) != nullptr)
+      full.push_back(device);
   }
   return full;
 }

@@ -48,7 +48,7 @@ class NearCopies {
   [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
 
   [[nodiscard]] Uptime last_receipt_at() const { return last_receipt_at_; }
-  /// Those in reach that had no room when they were last asked.
+  /// Those in reach that had no room when they were last asked, unless that was long ago.
   [[nodiscard]] std::vector<DeviceId> full_neighbours() const;
 
  private:

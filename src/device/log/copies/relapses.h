@@ -18,7 +18,7 @@ class Relapses {
  private:
   struct Heir {
     DeviceId device = 0;
-    std::optional<BootId> told;  ///< Only that start knows: it may not have saved it.
+    std::optional<BootId> told;  ///< Its disk may have failed to save it.
   };
   /// The present log, or an earlier one that is not all clear.
   struct Watched {

@@ -90,7 +90,11 @@ void TryFinder::load(Search search, const StampId& id, bool is_exact) {
 
 void TryFinder::on_miss(Search search, bool met_damage) {
   const bool may_mend = met_damage && !std::exchange(search.rechecked, true);
-  const bool is_worth_more = !search.request.urgent && catch_up_.will_end_by(search.began + kLongestForALog);
+  if (const Nanos took = context_.now - search.looked_at;
+      !search.request.urgent && took > std::max(search.stall, kLookAgainAfter))
+    search.give_up_at = search.give_up_at + (took - std::exchange(search.stall, took));
+  const bool is_worth_more =
+      !search.request.urgent && catch_up_.will_end_by(search.began + search.stall + kLongestForALog);
   if (is_worth_more) search.give_up_at = std::max(search.give_up_at, context_.now + kLookAgainAfter);
   if (context_.now >= search.give_up_at || search.began < cut_off_ ||
       (search.settled && is_settled() && !may_mend))

@@ -46,6 +46,7 @@ class TryFinder {
     Uptime began;
     Uptime give_up_at;
     Uptime looked_at;
+    Nanos stall = 0;  ///< The longest that the disk has held up a look. Nothing could be logged meanwhile.
     bool settled = false;    ///< Nothing was coming back when this look began.
     bool rechecked = false;  ///< It has met damage, and had that looked into.
   };

@@ -690,14 +690,16 @@ void LogStore::note_past_ration(const LogId& log, Seq seq) {
 
 void LogStore::relieve(const LogId& log, Seq end, bool rest_is_owed) {
   if (!logs_.contains(log)) return;
-  if (rest_is_owed) update(log, [](LogState& changed) { changed.entrusted = changed.stored; });
   LogState& state = logs_[log];
   RangeSet clear(0, end);
   // Of more than two gateways, the two that have an alarm may be behind a cut.
   constexpr Seq kRecentEntries = 1024;
   if (context_.has_many_gateways() && context_.now - state.alarm_at < kGoneAfter)
     clear = clear - (state.urgent - RangeSet(0, end - std::min(end, kRecentEntries)));
-  state.entrusted = state.entrusted - clear;
+  state.entrusted = (rest_is_owed ? state.stored : state.entrusted) - clear;
+  if (!rest_is_owed) return;
+  ++state.unsaved;
+  save(log, state);
 }
 
 void LogStore::note_oversize(const LogId& log, Seq seq) {
