@@ -10,4 +10,4 @@ Found by an independent tester of the core (a model).
 
 **Cost.** Such a retry may get a second stamp, which an inquiry folds into the first.
 
-**Test.** `tests/bugs/records/alarm_waits_behind_a_retry.py`.
+**Test.** `tests/bugs/records/alarm_waits_behind_a_retry.py`, and `RetryKey.ThatWaitsForASlowRestoreHoldsUpNoAlarm`. The case once passed without the fix, probably because a slow host made the restore hopeless, so that nothing waited. It now steers the restore's pace, and sees that the first request still waits. Without the fix, the alarm took 20 to 24 s in ten runs of ten.

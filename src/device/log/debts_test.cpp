@@ -452,6 +452,28 @@ TEST(ArchiveDebt, ADestroyedGatewaySoonMakesNothingClearAndCountsAgainIfItWasOnl
   }
 }
 
+/// The further of two gateways is destroyed, perhaps long after a fall has cut the radio.
+void expect_a_gateway_to_be_missed_in(Nanos span, bool is_cut) {
+  LogMesh mesh(26, 1, {0, 25}, 3);
+  mesh.run(kClearWithin);
+  mesh.is_parted = [&](DeviceId a, DeviceId b) { return is_cut && (a < 15) != (b < 15); };
+  const StampResult issued = mesh.await(mesh.stamp(3));
+  mesh.run(3 * kClearWithin);
+  ASSERT_EQ(mesh.get(3, issued.id).clear, true);
+  destroy(mesh, 25);
+  mesh.run(span);
+  EXPECT_TRUE(mesh.get(3, issued.id).clear != true || mesh.holders_of(issued).back() >= 20)
+      << "its archive still makes a stamp clear";
+}
+
+TEST(ArchiveDebt, ADestroyedGatewayIsMissedBehindAFallToo) {
+  expect_a_gateway_to_be_missed_in(kGoneAfter, true);
+}
+
+TEST(ArchiveDebt, DISABLED_ADestroyedGatewayMakesNothingClearHalfAMinuteLater) {
+  expect_a_gateway_to_be_missed_in(kClearWithin / 2, false);
+}
+
 TEST(ArchiveDebt, AnAlarmCrossesACutCableThoughTheThirdGatewayComesLateInTheRoster) {
   for (const DeviceId last : {19U, 25U}) {
     LogMesh mesh(last + 1, 1, {0, 1, last}, 3);

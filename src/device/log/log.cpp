@@ -174,7 +174,7 @@ Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime no
       parts.books.pruner.is_freeing(acknowledgement.log, acknowledgement.first) ||
       !parts.books.pruner.free(acknowledgement, {}, {}))
     return false;
-  if (acknowledgement.log.device == parts.context.self()) parts.books.watch.on_collected();
+  if (acknowledgement.log.device == parts.context.self()) parts.books.watch.on_collected(acknowledgement);
   finish();
   return true;
 }

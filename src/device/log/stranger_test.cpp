@@ -175,21 +175,47 @@ TEST(OldWord, OfACollectorIsVoidAfterAShortPauseOfItsHolder) {
   }
 }
 
-TEST(OldWord, DISABLED_OfACollectorErasesNoLastCopyThoughTheIssuerHasNotHeardOfTheLoss) {
-  LogMesh mesh(4, 1, {0});
-  mesh.run(kClearWithin);
-  const StampResult issued = mesh.await(mesh.stamp(3));
-  mesh.run(kClearWithin);
-  const DeviceId holder = std::max(issued.receipts.at(0).holder, issued.receipts.at(1).holder);
-  mesh.stop(holder);
-  ASSERT_TRUE(collect(mesh, issued.receipts[0]));
-  mesh.run(kClearWithin);
-  ASSERT_EQ(mesh.holders_of(issued), std::vector{holder});
-  mesh.stop(0);
-  mesh.nodes[0].archive = {};
-  mesh.start(holder);
-  mesh.run(2 * kClearWithin);
-  EXPECT_GT(mesh.disks_with(issued), 0) << "the last copy is erased";
+/// A holder is off while a stamp is collected, and freed everywhere else.
+class LateHolder : public testing::Test {
+ protected:
+  void collect_without_it(const std::set<DeviceId>& gateways) {
+    mesh = std::make_unique<LogMesh>(4, 1, gateways);
+    mesh->run(kClearWithin);
+    issued = mesh->await(mesh->stamp(3));
+    mesh->run(kClearWithin);
+    holder = std::max(issued.receipts.at(0).holder, issued.receipts.at(1).holder);
+    mesh->stop(holder);
+    ASSERT_TRUE(collect(*mesh, issued.receipts[0]));
+    mesh->run(kClearWithin);
+    ASSERT_EQ(mesh->holders_of(issued), std::vector{holder});
+  }
+
+  int copies_once_it_is_back() {
+    mesh->start(holder);
+    mesh->run(kClearWithin);
+    return mesh->disks_with(issued);
+  }
+
+  std::unique_ptr<LogMesh> mesh;
+  StampResult issued;
+  DeviceId holder = 0;
+};
+
+TEST_F(LateHolder, IsFreedOnlyWhileTheGatewayThatHadTheStampIsHeard) {
+  for (Nanos later = 0; later < kHealthPeriod; later += 5 * kSecond) {
+    for (const bool dies : {false, true}) {
+      collect_without_it({0});
+      mesh->run(later);
+      if (dies) mesh->stop(0);
+      mesh->run(2 * kRecentEpoch);
+      EXPECT_EQ(copies_once_it_is_back(), dies ? 1 : 0) << later;
+    }
+  }
+}
+
+TEST_F(LateHolder, DISABLED_ErasesNoLastCopyOnTheWordOfACollectorThatHasLeft) {
+  collect_without_it({});
+  EXPECT_GT(copies_once_it_is_back(), 0) << "the last copy is erased";
 }
 
 TEST(OldWord, OfACollectorThatWaitedForItsHolderToRestartIsNotSealedAgain) {

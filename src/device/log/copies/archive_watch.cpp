@@ -52,7 +52,7 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
   heard.failed = advert.archive_failed();
   // An archive that has failed is as good as silent.
   if (!first && heard.failed) return false;
-  const bool back = !first && !heard.gone_at.is_set();
+  const bool back = std::exchange(heard.missed, false);
   heard.gone_at = context_.now + kMissedAfter;
   if (first || back) return back || !is_familiar;
   if (heard.edition == advert.edition || heard.paid_at - context_.now > (kReviewsAtOnce - 1) * kNoHurry)
@@ -70,7 +70,11 @@ bool ArchiveWatch::has_lost_a_gateway() {
       return log.second.copy_at(device, Copy::Kind::archive) != nullptr;
     };
     const bool counted = std::ranges::any_of(store_.own_logs(), counts_on_it);
-    heard.gone_at = counted ? Deadline() : context_.now + kMissedAfter;
+    heard.missed = heard.missed || counted;
+    // One that still answers by cable may be lost later. Of more than two, the others then make up for it.
+    heard.gone_at = !counted                       ? context_.now + kMissedAfter
+                    : context_.has_many_gateways() ? Deadline()
+                                                   : context_.now + kGoneAfter;
     lost = lost || counted;
   }
   return lost;
@@ -96,9 +100,11 @@ void ArchiveWatch::on_roster() {
 void ArchiveWatch::on_round(const net::Advert& advert) {
   if (!store_.loaded()) return;
   // After an outage, the gateways are not all heard again at once.
-  if (std::exchange(rounds_until_, context_.now + net::Routes::kOverdueAfter) < context_.now) {
-    for (auto& [gateway, heard] : editions_) heard.gone_at = std::max<Deadline>(heard.gone_at, rounds_until_);
+  if (since_a_round() >= net::Routes::kOverdueAfter) {
+    for (auto& [gateway, heard] : editions_)
+      heard.gone_at = std::max<Deadline>(heard.gone_at, context_.now + net::Routes::kOverdueAfter);
   }
+  round_at_ = context_.now;
   const bool changed = note_edition(advert);
   if (changed || context_.now >= review_at_) {
     review_all();
@@ -294,7 +300,7 @@ void ArchiveWatch::note_unheard(const LogId& log, const std::vector<Copy>& fresh
 }
 
 void ArchiveWatch::run() {
-  if (context_.now < rounds_until_ && has_lost_a_gateway()) {
+  if (since_a_round() < net::Routes::kOverdueAfter && has_lost_a_gateway()) {
     review_all();
     look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
   }

@@ -32,6 +32,7 @@ class ArchiveWatch {
   [[nodiscard]] Deadline next_timer() const;
 
   [[nodiscard]] bool has_heard_a_gateway() const { return !editions_.empty(); }
+  [[nodiscard]] Nanos since_a_round() const { return context_.now - round_at_; }
   /// The archives' copies of a log, but for those whose gateways say that they have failed, or stay silent
   /// when they are asked.
   [[nodiscard]] std::vector<Copy> undoubted(const LogId& log) const;
@@ -58,6 +59,7 @@ class ArchiveWatch {
     Uptime paid_at;  ///< Reviews for it are rationed. From then on, the whole ration is there.
     Deadline gone_at;
     bool failed = false;
+    bool missed = false;  ///< While it was counted on, since its last round.
   };
   /// An archive that is counted for a log, and did not answer the last survey of it.
   struct Unheard {
@@ -71,7 +73,7 @@ class ArchiveWatch {
   void review_all();
   /// True if the gateway is new, or its archive may have changed.
   bool note_edition(const net::Advert& advert);
-  /// True once for each gateway that is counted on, and has missed two rounds.
+  /// True when it is time to ask about a gateway that is counted on, and has missed two rounds.
   bool has_lost_a_gateway();
   /// Where nobody has supplied a damaged copy, the archives may show that it is not needed.
   void adopt_damaged();
@@ -100,7 +102,7 @@ class ArchiveWatch {
   Deadline look_at_;
   Uptime quiet_until_;
   Uptime review_at_;
-  Uptime rounds_until_;  ///< Until then, some gateway's are not overdue.
+  Uptime round_at_;  ///< The last of any gateway's.
   unsigned rounds_since_review_ = 0;
   std::optional<Checkpoint> checkpoint_;  ///< Waiting to go.
   Uptime checkpoint_at_;

@@ -34,6 +34,7 @@ constexpr Nanos kFarPatience = 30 * kSecond;
 constexpr std::size_t kMaxDistrusted = 8;
 constexpr int kMostTellings = 3;
 constexpr std::size_t kMaxUnheeded = 96;
+constexpr std::size_t kMaxJustCollected = 1024;
 
 }  // namespace
 
@@ -62,7 +63,11 @@ void HolderWatch::tell_all() {
   for (const RadioPeer& peer : context_.peers()) tell(peer.device);
 }
 
-void HolderWatch::on_collected() {
+void HolderWatch::on_collected(const Acknowledgement& notice) {
+  if (std::exchange(fresh_until_, context_.now + kFarPatience) <= context_.now ||
+      just_collected_.size() == kMaxJustCollected)
+    just_collected_.clear();
+  if (!net::contains(just_collected_, notice.last)) just_collected_.push_back(notice.last);
   // A collector frees a device's logs one after another.
   for (auto& [key, contact] : contacts_) contact.ask_at = context_.now + kSecond / 2;
 }
@@ -71,7 +76,7 @@ void HolderWatch::on_round(const net::Advert& advert) {
   watched_until_ = context_.now + 4 * kHealthPeriod;
   // A notice may have waited for the archives' word.
   for (auto& [key, contact] : contacts_) {
-    if (notice_for(key) != nullptr) contact.ask_at.no_later_than(context_.now + kGoneAfter / 10);
+    if (notice_for(key) != nullptr) contact.ask_at.no_later_than(context_.now + kSecond);
   }
   // A gateway that misses this device too knows nothing of those around it.
   if (std::ranges::any_of(advert.missing, [&](const net::Missing& run) { return run.has(context_.self()); }))
@@ -184,8 +189,9 @@ bool HolderWatch::holds_any(const Key& key) const {
 
 RangeSet HolderWatch::spared_of(const Acknowledgement& notice, const Key& holder) const {
   const LogState& state = store_.state(notice.log);
-  const RangeSet freed =
-      safety_.still_collected(notice.log) - state.lost - state.spared_at(holder.second, holder.first);
+  const bool is_fresh = context_.now < fresh_until_ && net::contains(just_collected_, notice.last);
+  const RangeSet freed = safety_.still_collected(notice.log, is_fresh) - state.lost -
+                         state.spared_at(holder.second, holder.first);
   RangeSet spared = RangeSet(notice.first, notice.end) - freed;
   if (spared.ranges().size() > kMaxStatedRanges)
     spared.add({spared.ranges()[kMaxStatedRanges - 1].first, spared.end()});

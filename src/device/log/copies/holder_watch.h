@@ -41,7 +41,7 @@ class HolderWatch {
   /// The disk has died, or come back.
   void tell_all();
   /// A collector has freed entries, of which any neighbour may have a copy whose receipt was lost.
-  void on_collected();
+  void on_collected(const Acknowledgement& notice);
   /// A gateway names the devices that it misses, which spares a battery most questions to far holders.
   void on_round(const net::Advert& advert);
   /// Gives the neighbours that hold the log a checkpoint of it.
@@ -152,7 +152,9 @@ class HolderWatch {
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
   Uptime looked_at_;
-  Uptime watched_until_;  ///< By a gateway.
+  Uptime watched_until_;                ///< By a gateway.
+  std::vector<Digest> just_collected_;  ///< The notices of the last visit, by their last entries.
+  Uptime fresh_until_;
   bool hurried_ = true;
   bool cannot_send_ = false;
   std::optional<Uptime> in_touch_since_;

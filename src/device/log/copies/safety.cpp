@@ -1,5 +1,7 @@
 #include "device/log/copies/safety.h"
 
+#include "device/log/exchange/seal.h"
+
 namespace meshtime {
 
 RangeSet Safety::exposed(const LogId& log) const {
@@ -57,9 +59,10 @@ Seq Safety::first_owed(const LogId& log) const {
 }
 
 // A collector may have put them in a gateway's archive, and nowhere else.
-RangeSet Safety::still_collected(const LogId& log) const {
+RangeSet Safety::still_collected(const LogId& log, bool is_fresh) const {
   const LogState& state = store_.state(log);
-  const RangeSet confirmed = archives_.takes_at(log, false).is_set()
+  const bool is_recent = is_fresh || archives_.since_a_round() < 2 * kRecentEpoch;
+  const RangeSet confirmed = is_recent && archives_.takes_at(log, false).is_set()
                                  ? held_once(archives_.undoubted(log), Copy::Kind::archive)
                                  : RangeSet();
   return state.collected - state.withdrawn - (state.archived() - confirmed);

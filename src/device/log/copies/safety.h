@@ -32,8 +32,9 @@ class Safety {
   [[nodiscard]] std::vector<const Copy*> far_copies(const Place& place) const;
   /// The holders of an own log answer for it from here on, should this device be lost.
   [[nodiscard]] Seq first_owed(const LogId& log) const;
-  /// The places that a collector had, and that nothing has put in question since.
-  [[nodiscard]] RangeSet still_collected(const LogId& log) const;
+  /// The places that a collector had, and that nothing has put in question since. Unless its word `is_fresh`,
+  /// those that a gateway had need a round just now.
+  [[nodiscard]] RangeSet still_collected(const LogId& log, bool is_fresh) const;
 
  private:
   const Context& context_;
