@@ -6,7 +6,7 @@ from hashlib import sha256
 import verdicts
 from plan import FALL, LOST_DISKS, TWISTS, Lie, draw_plan
 from rows import SECOND, SURFACE, SYNCHRONIZED, Answer, Told
-from seen import Event, Failure, Fall, Held, Issue, Printed, Run, Said, Seen, Stock, Struck, Trial, Woke
+from seen import Event, Failure, Fall, Held, Issue, Printed, Run, Said, Seen, Sighting, Stock, Struck, Trial, Woke
 
 FIRST, SECOND_EVENT, END = 100 * SECOND, 101 * SECOND, 400 * SECOND
 
@@ -34,7 +34,7 @@ class Plans(unittest.TestCase):
 
 class Planted(unittest.TestCase):
     def setUp(self) -> None:
-        seen = self.seen = Seen(draw_plan(1, False, 0, ()), end=END, last_answers=[answer_at(END)])
+        seen = self.seen = Seen(draw_plan(1, False, 0, ()), end=END, last_answers=[Told(0, END, END, answer_at(END))])
         for device, (name, at) in enumerate((("a", FIRST), ("b", SECOND_EVENT))):
             seen.events.append(Event(device, name, b"", True, at, (at - 1000, at + 1000),
                                      [Issue(at + SECOND, name, 3, answer_at(at), b"record", b"")]))
@@ -203,6 +203,9 @@ class Planted(unittest.TestCase):
         self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
         self.expect("not_made_up")
         self.event.device, self.seen.plan.vehicles = self.seen.plan.size, 1
+        self.seen.sightings = [Sighting(300 * SECOND, self.event.device, 2 + self.seen.plan.reach)]
+        self.expect("not_made_up")
+        self.seen.sightings.append(Sighting(310 * SECOND, self.event.device, 3 + self.seen.plan.reach))
         self.expect()
         stock.archives["gateway0"].remove("a")
         self.seen.destroyed.append(Held(200 * SECOND, SURFACE, {"a"}))
@@ -275,5 +278,18 @@ class Planted(unittest.TestCase):
         self.expect("not_tight_mine_wide")
 
     def test_a_mine_that_stays_split(self) -> None:
-        self.seen.last_answers.append(answer_at(END)._replace(group=8))
+        self.seen.last_answers.append(Told(1, END, END, answer_at(END)._replace(group=8)))
         self.expect("not_mended")
+
+    def test_an_impostor_explains_only_vehicles_that_are_wide_for_a_while(self) -> None:
+        seen, vehicle = self.seen, self.seen.plan.size
+        seen.plan.sleeping, seen.plan.vehicles, seen.plan.liars = True, 1, {9: Lie("twin", 0)}
+        seen.answers = [Told(vehicle, END, END, answer_at(END)._replace(group_interval=None))]
+        seen.last_answers += seen.answers
+        self.expect("not_tight", "not_mended")
+        seen.answers += [Told(vehicle, at, at, answer_at(at)) for at in (END - 2 * SECOND, END - SECOND)]
+        self.expect("impostor_widens_a_vehicle")
+        seen.answers.append(seen.answers[0]._replace(device=8))
+        self.expect("impostor_widens_a_vehicle", "not_tight")
+        seen.plan.liars = {9: Lie("edge", 0)}
+        self.expect("not_tight", "not_mended")
