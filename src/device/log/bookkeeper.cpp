@@ -29,6 +29,7 @@ void Bookkeeper::on_disk(DiskResult& result) {
     keys.check();
     scrubber.hurry();
   }
+  if (context.disk.has_stalled(context.now, kRecentEpoch)) pruner.drop_passed_on();
   context.disk.on_result(result, context.now);
   if (store.note_held_up_written()) near.wake();
 }

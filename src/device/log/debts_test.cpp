@@ -485,6 +485,21 @@ TEST(ArchiveDebt, AnAlarmCrossesACutCableThoughTheThirdGatewayComesLateInTheRost
   }
 }
 
+TEST(ArchiveDebt, AnAlarmThatHasComeBackToAnEmptyDiskStillCrossesACutCable) {
+  LogMesh mesh(12, 1, {0, 10, 11}, 3);
+  mesh.nodes[0].cabled = false;
+  mesh.run(2 * kClearWithin);
+  for (const DeviceId gateway : {0U, 10U, 11U}) mesh.nodes[gateway].cut_off = true;
+  const StampResult alarm = mesh.alarm(7).first;
+  mesh.wipe(7);
+  mesh.run(25 * kSecond);
+  for (const DeviceId gateway : {10U, 11U, 0U}) {
+    mesh.nodes[gateway].cut_off = false;
+    mesh.run(kClearWithin);
+    EXPECT_EQ(mesh.archived(gateway, {alarm}), 1U) << gateway;
+  }
+}
+
 TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {
   for (const bool revoked : {true, false}) {
     LogMesh mesh(6, 1, {0});

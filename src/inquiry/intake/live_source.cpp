@@ -120,7 +120,8 @@ Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive
   for (const LogSpan& span : spans) taken[span.log].add({span.first, span.end});
   const archive::Places proven = archive::proven_among(archive.upkeep(), taken);
   std::map<LogId, RangeSet> delivered;
-  for (const auto& [log, state] : index) delivered[log] = state.archived() | state.collected | state.erased;
+  for (const auto& [log, state] : index)
+    delivered[log] = (state.archived() - state.urgent) | state.collected | state.erased;
   const bool can_keep = has_room(index, proven, delivered, folder_);
   Freed freed;
   // Holders erase what the last entry of a run links to, so each run is one chain in the archive.

@@ -64,20 +64,20 @@ RangeSet Pruner::freeable(const LogId& log) const {
   return state.stored | state.erased | (keys_.is_whole() ? state.lost : RangeSet());
 }
 
-bool Pruner::free(const Acknowledgement& acknowledgement, const RangeSet& spared,
-                  std::function<void()> done) {
+bool Pruner::free(const Acknowledgement& acknowledgement) {
   if (queue_.size() >= kMaxQueued) return false;
   const LogId& log = acknowledgement.log;
   const RangeSet places = RangeSet(acknowledgement.first, acknowledgement.end) & freeable(log);
   store_.note_collected(acknowledgement, places);
   // The collector cannot have receipts that came after it began to read, or have yet to come.
   const LogState& state = store_.state(log);
-  add({log, places - spared - state.awaited - state.uncollected, std::move(done)});
+  add({log, places - state.awaited - state.uncollected});
   return true;
 }
 
 bool Pruner::free_copies(const Acknowledgement& acknowledgement, const RangeSet& spared,
                          std::function<void()> done) {
+  following_is_void_ = following_is_void_ && !following_.empty();
   if (!following_.insert(acknowledgement.log).second) return false;
   follow_links(acknowledgement, spared, acknowledgement.end, acknowledgement.last, std::move(done));
   return true;
@@ -90,9 +90,10 @@ void Pruner::follow_links(const Acknowledgement& acknowledgement, const RangeSet
                   Seq /*seq*/, const std::optional<StoredEntry>& stored) mutable {
     const LogId log = same.log;
     const bool is_linked = stored && stored->parcel.hash == hash;
-    if (is_linked && end - 1 > same.first)
+    if (is_linked && end - 1 > same.first && !following_is_void_)
       return follow_links(same, spared, end - 1, stored->entry.previous, std::move(done));
     following_.erase(log);
+    if (following_is_void_) return done();
     if (stored && !is_linked && !store_.state(log).collected.contains(end - 1)) {
       store_.owe_archives(log, {end - 1, end});
       watch_.adopt(log);
@@ -105,6 +106,13 @@ void Pruner::follow_links(const Acknowledgement& acknowledgement, const RangeSet
          std::move(done)});
   };
   store_.load(acknowledgement.log, {end - 1, end}, Check::none, std::move(step));
+}
+
+void Pruner::drop_passed_on() {
+  following_is_void_ = true;
+  for (Job& job : queue_) {
+    if (job.done) job.places = {};
+  }
 }
 
 bool Pruner::is_freeing(const LogId& log, Seq seq) const {

@@ -18,13 +18,16 @@ class Pruner {
   Pruner(Context& context, LogStore& store, Archives& archives, ArchiveWatch& watch, KeyBook& keys)
       : context_(context), store_(store), archives_(archives), watch_(watch), keys_(keys) {}
 
-  /// Takes a collector's verified acknowledgement, and erases its entries now, but for those `spared`. False
-  /// if too much is waiting to be erased. Otherwise `done`, if given, is called later.
-  bool free(const Acknowledgement& acknowledgement, const RangeSet& spared, std::function<void()> done);
-  /// The same for one that an issuer has passed on. The collector did not read this disk, which may have the
-  /// only evidence of a fork, so only the entries that its last one links to are erased.
+  /// Takes a collector's verified acknowledgement, and erases its entries now. False
+  /// if too much is waiting to be erased.
+  bool free(const Acknowledgement& acknowledgement);
+  /// The same for one that an issuer has passed on, but for those `spared`. Unless it is false, `done` is
+  /// called later. The collector did not read this disk, which may have the only evidence of a fork, so only
+  /// the entries that its last one links to are erased.
   bool free_copies(const Acknowledgement& acknowledgement, const RangeSet& spared,
                    std::function<void()> done);
+  /// The disk has stalled, so those may be void by now. Their issuers tell again what still holds.
+  void drop_passed_on();
   /// If the disk is full or a limit is near, asks the archives about the oldest entries, and erases those
   /// that two of them have.
   void free_if_needed();
@@ -37,7 +40,7 @@ class Pruner {
   struct Job {
     LogId log;
     RangeSet places;
-    std::function<void()> done;
+    std::function<void()> done;  ///< Only of one that was passed on.
     Seq from = 0;
   };
 
@@ -77,6 +80,7 @@ class Pruner {
   KeyBook& keys_;
   std::map<LogId, Turn> turns_;
   std::set<LogId> following_;  ///< Their links.
+  bool following_is_void_ = false;
   bool surveying_ = false;
   std::list<Job> queue_;  ///< The first is being worked on.
   Uptime look_at_;

@@ -72,8 +72,8 @@ class DiskQueue {
   [[nodiscard]] std::string_view read_failure() const { return read_error_; }
   /// Why the disk is not sound, for an operator; empty if it is.
   [[nodiscard]] std::string_view trouble(Uptime now) const;
-  [[nodiscard]] bool has_stalled(Uptime now) const {
-    return !running_.empty() && now - running_.front().started > kStalledAfter;
+  [[nodiscard]] bool has_stalled(Uptime now, Nanos after = kStalledAfter) const {
+    return !running_.empty() && now - running_.front().started > after;
   }
   /// Writes are failing, and nothing says that the disk has room.
   [[nodiscard]] bool is_full(Uptime now) const;

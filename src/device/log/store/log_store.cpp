@@ -8,6 +8,7 @@
 namespace meshtime {
 namespace {
 
+constexpr Seq kMostRestoredAlarms = 128;
 constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
 /// A page of the store.
@@ -332,7 +333,8 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   if (!put.had) state.unwritten.add(place);
   if (is_own_stamps(log) && (log.boot != context_.boot() || put.repair)) state.spare(RangeSet(place));
   if (!own && std::ranges::count(receipts, context_.self(), &Receipt::holder) > 0) state.entrusted.add(place);
-  if (open.entry.is_urgent() && !came_back && !put.repair) {
+  // The newest come back first, and the archives may have had the rest for years.
+  if (open.entry.is_urgent() && !put.repair && (!came_back || state.urgent.count() < kMostRestoredAlarms)) {
     state.urgent.add(place);
     state.alarm_at = context_.now;
   }
