@@ -13,7 +13,6 @@ class ArchiveTally {
   void add_entry(Seq seq) { held_.add({seq, seq + 1}); }
   /// For an entry that is being read again.
   void add_signature(Seq seq, const Signature& signature) { signatures_.emplace(seq, signature); }
-  void drop_signatures() { signatures_.clear(); }
   void add_receipt(const Receipt& receipt);
   /// For an archive that keeps every row, and checks none.
   LogHolding add(const ArchiveBatch& batch);

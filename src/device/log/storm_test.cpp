@@ -154,6 +154,12 @@ class Crosscut : public testing::TestWithParam<std::tuple<bool, DeviceId>> {
 
   bool is_called_clear() { return mesh.get(0, stamp.id).clear == true; }
 
+  void tell_of_an_opening(DeviceId device, std::uint8_t hops_left) {
+    mesh.nodes[device].log->on_message(1, MessageKind::uplink,
+                                       Bytes{static_cast<std::uint8_t>(net::Notice::opening), hops_left},
+                                       mesh.nodes[device].now());
+  }
+
   void expect_exposed_for(Nanos span) {
     for (const Nanos end = mesh.now + span; mesh.now < end; mesh.run(kSecond / 2)) {
       ASSERT_FALSE(is_called_clear());
@@ -176,12 +182,35 @@ TEST_P(Crosscut, ExposesTheStampAndARestartDoesNotForgetThat) {
   expect_exposed_for(30 * kSecond);
 }
 
+TEST_P(Crosscut, IsToldThoughItsEndsHaveJustBeenPaused) {
+  std::unique_ptr<Log> near = std::move(mesh.nodes[5].log);
+  std::unique_ptr<Log> far = std::move(mesh.nodes[far_end].log);
+  mesh.run(3 * kSecond);
+  mesh.nodes[5].log = std::move(near);
+  mesh.nodes[far_end].log = std::move(far);
+  is_open = true;
+  mesh.run(20 * kSecond);
+  expect_exposed_for(30 * kSecond);
+}
+
+TEST_P(Crosscut, IsToldThoughItsNewsHasFirstComeTheLongWayRound) {
+  for (const DeviceId device : {5U, far_end}) tell_of_an_opening(device, 0);
+  is_open = true;
+  mesh.run(20 * kSecond);
+  expect_exposed_for(30 * kSecond);
+}
+
+TEST_P(Crosscut, DISABLED_IsLearntByAnIssuerThatMissedItsNews) {
+  mesh.run(5 * kClearWithin);
+  is_open = mesh.nodes[0].deaf = true;
+  mesh.run(3 * kSecond);
+  mesh.nodes[0].deaf = false;
+  mesh.run(kClearWithin);
+  EXPECT_FALSE(is_called_clear()) << "the old proof stands";
+}
+
 TEST_P(Crosscut, IsNotHiddenByAnOpeningThatAStrangerHasJustMadeUp) {
-  for (const DeviceId device : {0U, 5U, far_end}) {
-    mesh.nodes[device].log->on_message(1, MessageKind::uplink,
-                                       Bytes{static_cast<std::uint8_t>(net::Notice::opening), 10},
-                                       mesh.nodes[device].now());
-  }
+  for (const DeviceId device : {0U, 5U, far_end}) tell_of_an_opening(device, 10);
   mesh.run(40 * kSecond);
   ASSERT_TRUE(is_called_clear());
   is_open = true;

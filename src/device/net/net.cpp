@@ -8,6 +8,9 @@ constexpr std::uint8_t kHopsOfAnOpening = 10;
 constexpr Nanos kOpeningsApart = 60 * kSecond;
 /// Neighbours pass the same one on for about this long.
 constexpr Nanos kOpeningEchoes = 8 * kSecond;
+/// An echo with so many more hops left has come by a short cut, such as the opening itself.
+constexpr int kHopsOfAShortCut = 4;
+constexpr Nanos kLongPause = 15 * kSecond;
 
 }  // namespace
 
@@ -44,12 +47,17 @@ void Net::on_delivery(const Delivery& delivery) {
 }
 
 void Net::on_opening(std::uint8_t hops_left) {
-  if (context_.now < next_opening_ - kOpeningsApart + kOpeningEchoes || !surroundings.knows_all()) return;
-  waiting_opening_ = hops_left = std::max(hops_left, waiting_opening_.value_or(0));
-  if (context_.now < next_opening_) return;
-  waiting_opening_.reset();
-  next_opening_ = context_.now + kOpeningsApart;
-  owner_.on_opening();
+  if (context_.now >= settled_until_ && !surroundings.knows_all()) return;
+  if (context_.now < next_opening_ - kOpeningsApart + kOpeningEchoes) {
+    if (hops_left < opening_hops_ + kHopsOfAShortCut) return;
+  } else {
+    waiting_opening_ = hops_left = std::max(hops_left, waiting_opening_.value_or(0));
+    if (context_.now < next_opening_) return;
+    waiting_opening_.reset();
+    next_opening_ = context_.now + kOpeningsApart;
+    owner_.on_opening();
+  }
+  opening_hops_ = hops_left;
   if (hops_left-- == 0 || context_.is_vehicle(context_.self())) return;
   (void)context_.air.send({.kind = MessageKind::uplink,
                            .priority = Priority::health,
@@ -110,6 +118,7 @@ void Net::run() {
     routes.originate(*advert);
     owner_.on_round(*advert);
   }
+  if (context_.now < settled_until_ || surroundings.knows_all()) settled_until_ = context_.now + kLongPause;
   const Surroundings::Meeting met = surroundings.take_meeting();
   if (met != Surroundings::Meeting::none) routes.tell_again();
   if (met == Surroundings::Meeting::stranger) on_opening(kHopsOfAnOpening);

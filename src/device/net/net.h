@@ -44,6 +44,9 @@ class Net {
   bool has_heard_a_fresh_round_ = false;
   std::optional<std::uint8_t> waiting_opening_;  ///< The hops left of one that came too soon after the last.
   Uptime next_opening_;
+  std::uint8_t opening_hops_ = 0;  ///< Those that the last had left.
+  Uptime
+      settled_until_;  ///< It has met its neighbours, and no pause since has been long enough to forget them.
 
  public:
   Surroundings surroundings{context_};

@@ -115,7 +115,6 @@ void DiskQueue::pump(Uptime now, std::vector<DiskRequest>& out) {
       job.request.puts.insert(job.request.puts.begin(), kept_.begin(), kept_.end());
     }
     job.started = now;
-    job.puts = !job.request.puts.empty();
     const std::uint64_t token = job.request.token = ++last_token_;
     out.push_back(std::exchange(job.request, {.token = token}));
     running_.splice(running_.end(), waiting_, waiting_.begin());
@@ -129,7 +128,6 @@ void DiskQueue::on_result(DiskResult& result, Uptime now) {
   Job job = std::move(*found);
   running_.erase(found);
   if (result.free_bytes) free_bytes_ = result.free_bytes;
-  has_written_ = has_written_ || (job.puts && result.error.empty());
   if (job.kind == Kind::write) on_written(job, result, now);
   if (job.kind == Kind::read) read_error_ = result.error;
   for (const Done& done : job.done) done(result);

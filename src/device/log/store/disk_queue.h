@@ -57,8 +57,6 @@ class DiskQueue {
   void on_result(DiskResult& result, Uptime now);
   [[nodiscard]] Deadline next_timer() const;
 
-  /// Since the start.
-  [[nodiscard]] bool has_written() const { return has_written_; }
   /// Why writes are failing; empty once it is worth trying again.
   [[nodiscard]] std::string_view failure(Uptime now) const;
   /// Why rows that must be kept are not yet on the disk; empty if none are waiting. Any write tries them
@@ -90,7 +88,6 @@ class DiskQueue {
     std::vector<Done> done;
     Lazy lazy;  ///< Those of its rows that wait again if it fails.
     Uptime started;
-    bool puts = false;
   };
 
   Job& open_write(bool with_lazy);
@@ -105,7 +102,6 @@ class DiskQueue {
   std::vector<Row> kept_;
   std::uint64_t last_token_ = 0;
   bool writing_ = false;
-  bool has_written_ = false;
   Deadline flush_at_;
   Uptime failing_until_;
   std::string error_;
