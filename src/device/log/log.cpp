@@ -172,7 +172,7 @@ Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime no
   // A collector learns how an erase ended by asking for it again.
   if (!parts.books.store.loaded() ||
       parts.books.pruner.is_freeing(acknowledgement.log, acknowledgement.first) ||
-      !parts.books.pruner.free(acknowledgement))
+      !parts.books.pruner.free_collected(acknowledgement))
     return false;
   if (acknowledgement.log.device == parts.context.self()) parts.books.watch.on_collected(acknowledgement);
   finish();

@@ -64,7 +64,7 @@ RangeSet Pruner::freeable(const LogId& log) const {
   return state.stored | state.erased | (keys_.is_whole() ? state.lost : RangeSet());
 }
 
-bool Pruner::free(const Acknowledgement& acknowledgement) {
+bool Pruner::free_collected(const Acknowledgement& acknowledgement) {
   if (queue_.size() >= kMaxQueued) return false;
   const LogId& log = acknowledgement.log;
   const RangeSet places = RangeSet(acknowledgement.first, acknowledgement.end) & freeable(log);

@@ -20,7 +20,7 @@ class Pruner {
 
   /// Takes a collector's verified acknowledgement, and erases its entries now. False
   /// if too much is waiting to be erased.
-  bool free(const Acknowledgement& acknowledgement);
+  bool free_collected(const Acknowledgement& acknowledgement);
   /// The same for one that an issuer has passed on, but for those `spared`. Unless it is false, `done` is
   /// called later. The collector did not read this disk, which may have the only evidence of a fork, so only
   /// the entries that its last one links to are erased.
