@@ -28,7 +28,8 @@ struct Log::Parts {
 
   void on_packet(net::Packet packet) {
     if (packet.topic != net::Packet::Topic::request) return books.replicator.on_reply(packet);
-    if (packet.heading.rule != net::Heading::Rule::inward) return books.holder.on_request(std::move(packet));
+    if (packet.heading.rule != net::Heading::Rule::inward)
+      return books.holder.on_request(std::move(packet), context.now - network.surroundings.listened());
     desk.on_request(std::move(packet));
   }
 
@@ -171,9 +172,9 @@ Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime no
   // A collector learns how an erase ended by asking for it again.
   if (!parts.books.store.loaded() ||
       parts.books.pruner.is_freeing(acknowledgement.log, acknowledgement.first) ||
-      !parts.books.pruner.free(acknowledgement, {}, {}))
+      !parts.books.pruner.free_collected(acknowledgement))
     return false;
-  if (acknowledgement.log.device == parts.context.self()) parts.books.watch.on_collected();
+  if (acknowledgement.log.device == parts.context.self()) parts.books.watch.on_collected(acknowledgement);
   finish();
   return true;
 }
