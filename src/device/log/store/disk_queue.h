@@ -57,8 +57,6 @@ class DiskQueue {
   void on_result(DiskResult& result, Uptime now);
   [[nodiscard]] Deadline next_timer() const;
 
-  /// Since the start.
-  [[nodiscard]] bool has_written() const { return has_written_; }
   /// Why writes are failing; empty once it is worth trying again.
   [[nodiscard]] std::string_view failure(Uptime now) const;
   /// Why rows that must be kept are not yet on the disk; empty if none are waiting. Any write tries them
@@ -72,8 +70,8 @@ class DiskQueue {
   [[nodiscard]] std::string_view read_failure() const { return read_error_; }
   /// Why the disk is not sound, for an operator; empty if it is.
   [[nodiscard]] std::string_view trouble(Uptime now) const;
-  [[nodiscard]] bool has_stalled(Uptime now) const {
-    return !running_.empty() && now - running_.front().started > kStalledAfter;
+  [[nodiscard]] bool has_stalled(Uptime now, Nanos after = kStalledAfter) const {
+    return !running_.empty() && now - running_.front().started > after;
   }
   /// Writes are failing, and nothing says that the disk has room.
   [[nodiscard]] bool is_full(Uptime now) const;
@@ -90,7 +88,6 @@ class DiskQueue {
     std::vector<Done> done;
     Lazy lazy;  ///< Those of its rows that wait again if it fails.
     Uptime started;
-    bool puts = false;
   };
 
   Job& open_write(bool with_lazy);
@@ -105,7 +102,6 @@ class DiskQueue {
   std::vector<Row> kept_;
   std::uint64_t last_token_ = 0;
   bool writing_ = false;
-  bool has_written_ = false;
   Deadline flush_at_;
   Uptime failing_until_;
   std::string error_;

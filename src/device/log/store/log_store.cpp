@@ -8,6 +8,7 @@
 namespace meshtime {
 namespace {
 
+constexpr Seq kMostRestoredAlarms = 128;
 constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
 /// A page of the store.
@@ -332,7 +333,8 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   if (!put.had) state.unwritten.add(place);
   if (is_own_stamps(log) && (log.boot != context_.boot() || put.repair)) state.spare(RangeSet(place));
   if (!own && std::ranges::count(receipts, context_.self(), &Receipt::holder) > 0) state.entrusted.add(place);
-  if (open.entry.is_urgent() && !came_back && !put.repair) {
+  // The newest come back first, and the archives may have had the rest for years.
+  if (open.entry.is_urgent() && !put.repair && (!came_back || state.urgent.count() < kMostRestoredAlarms)) {
     state.urgent.add(place);
     state.alarm_at = context_.now;
   }
@@ -690,14 +692,16 @@ void LogStore::note_past_ration(const LogId& log, Seq seq) {
 
 void LogStore::relieve(const LogId& log, Seq end, bool rest_is_owed) {
   if (!logs_.contains(log)) return;
-  if (rest_is_owed) update(log, [](LogState& changed) { changed.entrusted = changed.stored; });
   LogState& state = logs_[log];
   RangeSet clear(0, end);
   // Of more than two gateways, the two that have an alarm may be behind a cut.
   constexpr Seq kRecentEntries = 1024;
   if (context_.has_many_gateways() && context_.now - state.alarm_at < kGoneAfter)
     clear = clear - (state.urgent - RangeSet(0, end - std::min(end, kRecentEntries)));
-  state.entrusted = state.entrusted - clear;
+  state.entrusted = (rest_is_owed ? state.stored : state.entrusted) - clear;
+  if (!rest_is_owed) return;
+  ++state.unsaved;
+  save(log, state);
 }
 
 void LogStore::note_oversize(const LogId& log, Seq seq) {
