@@ -1,7 +1,7 @@
 """A device loses power on the first day. The devices are collected and freed each night, and old segments are retired.
 
 `segments attach` of a span of the first day must not bring back the third day's segment, which has nothing of it.
-The days are minutes here, and it takes six. With CONTROL=1 nothing is retired until the third night.
+The days are minutes here, and it takes seven. With CONTROL=1 nothing is retired until the third night.
 """
 
 import time
@@ -24,7 +24,8 @@ def case(folder: Path) -> None:
     cut = int(time.time())
     mine.start(2)
     text(*nightly)
-    time.sleep(max(0.0, cut + 265 - time.time()))
+    # A trail rightly bears on 320 s before it is written: its age, its margin, a segment's minute, and late captures.
+    time.sleep(max(0.0, cut + 330 - time.time()))
     text(*nightly)
     if not CONTROL:
         text(*retire)

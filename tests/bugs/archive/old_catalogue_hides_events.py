@@ -20,8 +20,8 @@ def case(folder: Path) -> None:
     mine.settle()
     first = grow_to(mine, 100_000)[0]
     uploaded(mine, "the last before the backup")
-    quiet_until = time.monotonic() + 260
     text("segments", "mend", kept)
+    quiet_until = time.monotonic() + 290  # The backup's last trail bears on up to 280 s after it.
     text("collect", archive, kept, "--keep-days", 0)
     must("cp", "-a", archive, backup)
     own_cache(auditor)
