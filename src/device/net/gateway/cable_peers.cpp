@@ -19,7 +19,8 @@ constexpr std::size_t kMacBytes = 8;
 void CablePeers::refresh() {
   std::erase_if(peers_, [&](const auto& peer) { return !context_.is_gateway(peer.first); });
   for (DeviceId device = 0; device < context_.roster().size(); ++device) {
-    if (device != context_.self() && context_.is_gateway(device)) peers_[device].guest_key.reset();
+    if (device != context_.self() && context_.is_gateway(device))
+      peers_.try_emplace(device).first->second.guest_key.reset();
   }
 }
 
