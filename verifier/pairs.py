@@ -12,7 +12,9 @@ from .events import Event
 from .link_survey import LinkSurvey, link_of
 from .notes import TIMELINE_PPB
 from .order import CANNOT_TELL, COUNTER_MEMORY, Comparison, between, compare
+from .record import survey_for
 from .roster import VEHICLE, Roster
+from .survey import Survey
 from .trails import DENSE_ROUND, ROUND, Logged, Moment, Tag, logged_in, tag_of
 from .wire import MAX_COUNTER, SECOND, Bounds, Start
 
@@ -68,17 +70,29 @@ def _surround(readings: list[int], event: Event) -> bool:
     return last - first < 2 * DENSE_ROUND and first - DENSE_ROUND <= event.stamp.counter <= last + DENSE_ROUND
 
 
+def _possible(trails: list[Logged], entry: Entry, roster: Roster) -> list[Logged]:
+    """Without the links to devices that the entry's survey puts apart from its issuer, or else the newest."""
+    device, then = entry.issuer.device, survey_for(entry, roster)
+    newest = Survey(roster, roster, roster.version)
+    apart = {other for other in {other for trail in trails for other, _ in trail.links}
+             if (then if then.links(device) and then.links(other) else newest).are_apart(device, other)}
+    return [trail._replace(links={tag: link for tag, link in trail.links.items() if tag[0] not in apart})
+            for trail in trails]
+
+
 class Pairs:
     """Compares events as tightly as the trails in some soundly signed entries prove."""
 
-    def __init__(self, roster: Roster, entries: Iterable[Entry] = ()) -> None:
+    def __init__(self, roster: Roster, entries: Iterable[Entry] = (), every_link: bool = False) -> None:
         self._roster, self._terms = roster, roster.terms
         self._trails: dict[Round, dict[Tag, Logged]] = defaultdict(dict)
         disputed = set()
-        for trail in (each for entry in entries for each in logged_in(entry, freedom(self._terms, True, False).slope)):
-            name = trail.time, trail.moment is None
-            if self._trails[name].setdefault(trail.tag, trail) != trail:
-                disputed.add((name, trail.tag))
+        for entry in entries:
+            logged = logged_in(entry, freedom(self._terms, True, False).slope)
+            for trail in logged if every_link else _possible(logged, entry, roster):
+                name = trail.time, trail.moment is None
+                if self._trails[name].setdefault(trail.tag, trail) != trail:
+                    disputed.add((name, trail.tag))
         for name, tag in disputed:
             del self._trails[name][tag]
         self._survey: Callable[[Round], LinkSurvey] = lru_cache(64)(lambda name: LinkSurvey(

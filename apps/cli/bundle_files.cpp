@@ -166,7 +166,8 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads, Edition ed
                              [&](const std::string& text) { made.files[kAuditFile] += text; });
   const EventQuery query{.selection = cut.selection, .most = kMaxEvents, .threads = threads};
   Events events = select_events(excerpt, query);
-  PairBook pairs(excerpt);
+  PairBook pairs(excerpt, nullptr,
+                 edition == Edition::of_0_5 ? Believed::every_link : Believed::possible_links);
   const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs, edition);
   const std::string name = "an excerpt, whose SHA-256 is " + to_hex(digest_file(excerpt.path()));
   const Heading heading = heading_of(excerpt, name, query, events, made.verdict);

@@ -2,13 +2,39 @@
 #include "inquiry/catalogue/catalogue.h"
 #include "inquiry/judge/covers.h"
 #include "inquiry/pairs/pair_book.h"
+#include "verify/neighbourhoods.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
+namespace {
 
-TrailSource trails_of(const Archive& archive, const Catalogue* catalogue) {
+/// Two that share no neighbourhood may both lie, and make up a link. A forger could name a roster from before
+/// any survey, so the newest stands in for that.
+bool are_apart(DeviceId one, DeviceId other, const Roster& named, const Roster& newest) {
+  const Neighbourhoods then(named, newest);
+  const bool tells = then.is_surveyed(one) && then.is_surveyed(other);
+  return Neighbourhoods(tells ? named : newest, newest).are_apart(one, other);
+}
+
+std::vector<LoggedLinks> believed_links(const Entry& entry, const Roster& newest, Believed believed) {
+  std::vector<LoggedLinks> trails = logged_links(entry, newest);
+  if (believed == Believed::every_link) return trails;
+  const RosterPtr named = named_roster(entry, newest);
+  std::map<DeviceId, bool> apart;
+  for (LoggedLinks& trail : trails) {
+    std::erase_if(trail.links, [&](const DenseLink& link) {
+      const auto [known, is_new] = apart.try_emplace(link.device);
+      if (is_new) known->second = are_apart(entry.log.device, link.device, named ? *named : newest, newest);
+      return known->second;
+    });
+  }
+  return trails;
+}
+
+TrailSource trails_of(const Archive& archive, const Catalogue* catalogue, Believed believed) {
   using Minutes = std::pair<Nanos, Nanos>;
   constexpr Nanos kMinute = 60 * kSecond;
-  return [&archive, catalogue, covers = std::make_shared<const CoverBook>(archive),
+  return [&archive, catalogue, believed, covers = std::make_shared<const CoverBook>(archive),
           last = std::make_shared<std::pair<Minutes, archive::Places>>()](DeviceId device,
                                                                           Interval<Nanos> span) {
     const Verifier verifier(archive.roster());
@@ -17,7 +43,7 @@ TrailSource trails_of(const Archive& archive, const Catalogue* catalogue) {
       const auto is_wanted = [&](Interval<Nanos> each) { return each.overlaps(span); };
       if (std::ranges::any_of(trailed_spans(entry), is_wanted) && covers->stands(entry) &&
           is_signed(verifier, entry))
-        std::ranges::move(logged_links(entry, *archive.roster()), std::back_inserter(found));
+        std::ranges::move(believed_links(entry, *archive.roster(), believed), std::back_inserter(found));
     };
     auto volume = archive.volume(device);
     archive::Places places =
@@ -33,7 +59,9 @@ TrailSource trails_of(const Archive& archive, const Catalogue* catalogue) {
   };
 }
 
-PairBook::PairBook(const Archive& archive, const Catalogue* catalogue)
-    : PairBook(archive.roster(), trails_of(archive, catalogue)) {}
+}  // namespace
+
+PairBook::PairBook(const Archive& archive, const Catalogue* catalogue, Believed believed)
+    : PairBook(archive.roster(), trails_of(archive, catalogue, believed)) {}
 
 }  // namespace meshtime::inquiry

@@ -13,15 +13,17 @@ class Archive;
 
 /// At least those of a device's soundly signed trails whose `time` is in the span.
 using TrailSource = std::function<std::vector<LoggedLinks>(DeviceId, Interval<Nanos>)>;
-/// The archive must outlive it.
-TrailSource trails_of(const Archive& archive, const Catalogue* catalogue = nullptr);
+
+/// A bundle of 0.5 went by every link, even between devices that the survey puts apart.
+enum class Believed : std::uint8_t { possible_links, every_link };
 
 /// Remembers the trails that it has lately read, so it is not thread-safe.
 class PairBook {
  public:
   PairBook(RosterPtr roster, TrailSource source) : roster_(std::move(roster)), source_(std::move(source)) {}
   /// The archive must outlive it.
-  explicit PairBook(const Archive& archive, const Catalogue* catalogue = nullptr);
+  explicit PairBook(const Archive& archive, const Catalogue* catalogue = nullptr,
+                    Believed believed = Believed::possible_links);
   PairBook(const PairBook&) = delete;
   PairBook& operator=(const PairBook&) = delete;
 

@@ -23,11 +23,11 @@ event = [{{at_s = 71, do = "burst", stamps_each = 6, within_s = 0.1}}]
 """
 
 
-def judge(folder: Path, *chosen: str, with_trails: bool) -> None:
+def judge(folder: Path, *chosen: str, with_trails: bool, surveyed: bool = True) -> None:
     """The gap must hold the true one, and so must that with trails if it is asked for."""
     (folder / "drive.csv").write_text(f"tunnel,from,to,length_m\ndrive,portal,,{30 * LAST}\n")
     (folder / "mine.toml").write_text(SCENARIO)
-    Simulation(folder / "mine.toml", folder / "mine", "--keep-disks")
+    Simulation(folder / "mine.toml", folder / "mine", "--keep-disks", "--set", f"roster.surveyed={int(surveyed)}")
     stamps = {int(row["device"]): row for row in rows(folder / "mine/stamps.csv") if row["issued_ns"]}
     # The issuer with the lower number in the roster is the ruler.
     far, near = sorted((0, LAST), key=lambda device: int(stamps[device]["id"].split("-")[0]))

@@ -1,4 +1,4 @@
-"""Two devices make up a link between them, and each bears the other out. The gap must not rest on that."""
+"""Two devices make up a link between them, and each bears the other out. Neither gap may rest on that."""
 
 from pathlib import Path
 
@@ -6,4 +6,4 @@ from _forged_trails import judge
 
 
 def case(folder: Path) -> None:
-    judge(folder, "both issuers", with_trails=False)
+    judge(folder, "both issuers", with_trails=True)

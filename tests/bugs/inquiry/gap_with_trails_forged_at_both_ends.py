@@ -1,4 +1,4 @@
-"""Two devices make up a link between them. The gap with trails, which stands beside the proven one, then misses."""
+"""With no survey, two devices make up a link between them. The gap with trails, beside the proven one, misses."""
 
 from pathlib import Path
 
@@ -6,4 +6,4 @@ from _forged_trails import judge
 
 
 def case(folder: Path) -> None:
-    judge(folder, "both issuers", with_trails=True)
+    judge(folder, "both issuers", with_trails=True, surveyed=False)
