@@ -9,6 +9,7 @@
 #include "inquiry/custody/beside_root.h"
 #include "inquiry/custody/inventory.h"
 #include "inquiry/custody/seal.h"
+#include "inquiry/judge/last_stamps.h"
 #include "inquiry/timeline/try_book.h"
 
 namespace meshtime::inquiry {
@@ -217,8 +218,11 @@ bool is_new_to(const Manifest& manifest, const Finding& finding) {
 }
 
 /// What an earlier release did not look for is no lie, and readers say that such a root cannot show it.
-bool looked_for(const Manifest& manifest, FindingKind kind) {
-  return manifest.version > (is_blind_spot(kind) ? 2 : kind == FindingKind::unwitnessed ? 1 : 0);
+bool looked_for(const Manifest& manifest, const Finding& finding) {
+  const FindingKind kind = finding.kind;
+  return !is_of_last_stamps(finding) && manifest.version > (is_blind_spot(kind)                ? 2
+                                                            : kind == FindingKind::unwitnessed ? 1
+                                                                                               : 0);
 }
 
 /// An earlier version lists the sources themselves.
@@ -300,7 +304,7 @@ std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::ve
   if (awaits_too_much(sealed, fresh)) return "awaits records that are here";
   const bool has_retired = !archive.snapshot()->retired().empty();
   for (const Finding& finding : bearing) {
-    if (!owns_up_to(sealed, finding) && looked_for(sealed, finding.kind))
+    if (!owns_up_to(sealed, finding) && looked_for(sealed, finding))
       return fmt::format("leaves out a finding ({}: {})", name(finding.kind), finding.subject());
   }
   if (!tells_of_its_sources(sealed, fresh)) return "leaves out a finding about its sources";

@@ -9,6 +9,7 @@
 #include "inquiry/intake/remains.h"
 #include "inquiry/issuers.h"
 #include "inquiry/judge/dating.h"
+#include "inquiry/judge/last_stamps.h"
 #include "inquiry/judge/starts.h"
 #include "inquiry/judge/suspicion.h"
 #include "inquiry/order.h"
@@ -27,8 +28,9 @@ struct Ending {
   MeshTime last_time;                 ///< Of the last entry so far that had one.
   std::map<Seq, Damage> unreadable;   ///< Places with no sound entry so far.
   std::map<DeviceId, Seq> receipted;  ///< By holder: the end of its receipts for entries that are not here.
+  LastStamps last;
 
-  auto kept() { return std::tie(held, attested, witness, last_time, unreadable, receipted); }
+  auto kept() { return std::tie(held, attested, witness, last_time, unreadable, receipted, last); }
   void attest(Seq size, std::string_view who) {
     if (size <= attested) return;
     attested = size;
@@ -277,6 +279,7 @@ class LogCheck {
     check_root(entry, hashes[0]);
     dating_.take(entry, linked, both_genuine);
     check_receipts(held, hashes);
+    ending_.last.take(entry, held.receipts, roster_.rules());
     for (const Entry& each : held.entries) {
       suspicion_.take(each, held.receipts);
       shared_.starts.take(each);
@@ -426,6 +429,16 @@ void check_endings(Shared& shared) {
   }
 }
 
+/// An excerpt's logs end where it was cut, so its manifest says.
+void check_last_stamps(Shared& shared) {
+  for (const auto& [log, ending] : shared.endings) {
+    if (shared.archive.excerpt() || !shared.tails_of(log.boot).was_cut_short(log.boot)) continue;
+    const auto journal = shared.endings.find({log.device, log.boot, Stream::journal});
+    ending.last.report(log, journal != shared.endings.end() ? journal->second.last : LastStamps(),
+                       shared.archive.roster()->rules(), shared.report);
+  }
+}
+
 }  // namespace
 
 Continuity check_continuity(const Archive& archive, const FlagBook& flags, const Custody& custody,
@@ -460,6 +473,7 @@ Continuity check_continuity(const Archive& archive, const FlagBook& flags, const
     had(archive::log_in(row.key), std::min(archive::number_in(row.key), kMaxSeq));
   });
   check_endings(shared);
+  check_last_stamps(shared);
   shared.starts.report_overlaps(volume, shared.report);
   std::ranges::for_each(findings_on_retired(archive, volume, device), shared.report);
   if (archive.lost_volume(device))

@@ -12,8 +12,6 @@ namespace meshtime::inquiry {
 namespace {
 
 constexpr std::size_t kMaxUndated = 65'536;
-/// However busy the air, a stamp waits no longer than this for its copies.
-constexpr Nanos kLongestCopying = 20 * kSecond;
 
 }  // namespace
 

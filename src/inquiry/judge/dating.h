@@ -11,6 +11,9 @@
 
 namespace meshtime::inquiry {
 
+/// However busy the air, a stamp waits no longer than this for its copies.
+inline constexpr Nanos kLongestCopying = 20 * kSecond;
+
 /// Takes a log's entries in order, each followed by its receipts, in bounded memory.
 class Dating {
  public:

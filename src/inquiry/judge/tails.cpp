@@ -125,6 +125,13 @@ MeshTime Tails::end_of(const Start& start) const {
   return std::max(end, start.ran_until);
 }
 
+bool Tails::was_cut_short(BootId boot) const {
+  const Start start = seen_of(boot);
+  return !start.has(SignedHead::Occasion::closing) &&
+         (!start.followers.empty() || end_of(start) != kAllTime.latest ||
+          (has_disk_ && !start.has(SignedHead::Occasion::asked)));
+}
+
 Finding Tails::tail_of(BootId boot, const Start& start, MeshTime last_stamp) const {
   const MeshTime from =
       std::max({start.began.value_or(kAllTime).earliest, start.stamped_until, start.signed_until});

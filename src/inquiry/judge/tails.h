@@ -60,6 +60,9 @@ class Tails {
   /// How far it had the log.
   [[nodiscard]] Seq end_on_own_disk(const LogId& log) const;
 
+  /// Whether the start is known to have ended with no warning.
+  [[nodiscard]] bool was_cut_short(BootId boot) const;
+
   /// Reports each time in which it may have made stamps that nothing attests.
   void report(const std::optional<Interval<MeshTime>>& stamping, const Report& report) const;
 
