@@ -94,10 +94,9 @@ Carry carry_from(const SavedClocks& then, CalendarTime calendar_zero, const Host
   if (then.counter && then.counter->name == clocks.counter.name) {
     const Carry by_counter = between(then.counter->zero, clocks.counter.origin);
     const Counter written = saved.recall ? saved.recall->at.value_or(Counter{}) : Counter{};
-    saved.by_counter = !by_counter || !by_calendar || base.witness == nullptr ||
-                       !base.witness->is_off_date() ||
-                       *by_counter - *by_calendar <=
-                           base.tick + saved.chips_differ + drift(written.ns + *by_counter, kTimelinePpb);
+    saved.by_counter =
+        !by_counter || !by_calendar || base.witness == nullptr || !base.witness->is_off_date() ||
+        *by_counter - *by_calendar <= base.tick + drift(written.ns + *by_counter, kTimelinePpb);
     if (saved.by_counter) return by_counter;
   }
   saved.calendar_failed = then.calendar && !verdict.ahead && !verdict.pending && base.witness != nullptr;

@@ -52,13 +52,13 @@ void FrontDesk::keep_reading(Counter now) {
     past_->forget();
   const Counter later = now + PastReadings::kServes;
   if (is_dated(kept_.emplace(device_.answer(now))))
-    past_->keep(*kept_, device_.answer(later), device_.evidence(later));
+    past_->keep(*kept_, device_.answer(later), device_.evidence(later), platform_.chip_lead());
 }
 
 std::optional<std::pair<Answer, Evidence>> FrontDesk::recall(const ipc::Captured& at) const {
   if (!past_ || at.boot == device_.boot()) return std::nullopt;
   return past_->recall(at.boot, at.counter, {device_.number(), device_.boot()}, *device_.roster(), arrived_,
-                       device_.answer(arrived_));
+                       device_.answer(arrived_), platform_.chip_lead());
 }
 
 void FrontDesk::take(std::uint64_t client, const ipc::Request& request, Counter arrived) {

@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kSlots = kHistory / PastReadings::kGap;
 constexpr std::size_t kSlotBytes = 1024;
 constexpr std::string_view kSuffix = "-past";
+constexpr unsigned kHasTimes = 1;
+constexpr unsigned kHasChip = 2;
 
 using Moment = PastReadings::Moment;
 
@@ -25,11 +27,12 @@ Bytes encode(const Moment& moment) {
   body.zigzag(moment.clock.origin);
   body.varint(moment.era);
   body.zigzag(moment.at.ns);
-  body.varint(moment.times ? 1 : 0);
+  body.varint((moment.times ? kHasTimes : 0) | (moment.chip_lead ? kHasChip : 0));
   if (moment.times) {
     body.zigzag(moment.times->earliest.ns);
     body.zigzag(moment.times->latest.ns);
   }
+  if (moment.chip_lead) body.zigzag(*moment.chip_lead);
   for (const Bytes& part : moment.parts) body.sized(part);
   Writer out;
   out.sized(body.view());
@@ -47,7 +50,9 @@ std::optional<Moment> decode(ByteView slot) {
                 {in.word<std::uint64_t>(), in.zigzag(kMaxTime)},
                 static_cast<std::uint32_t>(in.varint(UINT32_MAX)),
                 {in.zigzag(kMaxCounter)}};
-  if (in.varint(1) == 1) moment.times = {{in.zigzag(kMaxTime)}, {in.zigzag(kMaxTime)}};
+  const std::uint64_t flags = in.varint(kHasTimes | kHasChip);
+  if ((flags & kHasTimes) != 0) moment.times = {{in.zigzag(kMaxTime)}, {in.zigzag(kMaxTime)}};
+  if ((flags & kHasChip) != 0) moment.chip_lead = in.zigzag(kMaxTime);
   while (!in.rest().empty()) {
     const ByteView part = in.sized();
     moment.parts.emplace_back(part.begin(), part.end());
@@ -79,11 +84,15 @@ bool bounds_true_time(const Bytes& bytes, const Roster& roster) {
   return held != nullptr && held->role == Role::truth;
 }
 
-bool conflict(const Answer& one, const Answer& other) {
-  const auto apart = [](const auto& a, const auto& b) {
-    return a && b && (a->latest < b->earliest || b->latest < a->earliest);
+/// Whether more or less time has passed between the two than the counter's `step` allows.
+bool conflict(const Answer& then, const Answer& now, Nanos step, const Ratings& ratings) {
+  const Nanos slack = drift(step, widening_rate(ratings)) + 2 * ratings.tick_ns;
+  const auto apart = [&](const auto& was, const auto& is) {
+    return was && is &&
+           (was->latest + step + slack < is->earliest || is->latest < was->earliest + step - slack);
   };
-  return apart(one.interval, other.interval) || apart(one.true_interval, other.true_interval);
+  return apart(then.interval, now.interval) || apart(then.true_interval, now.true_interval) ||
+         (then.group == now.group && apart(then.group_interval, now.group_interval));
 }
 
 // Joining each moment's time to the next one's keeps times in the order of their readings.
@@ -115,9 +124,10 @@ PastReadings::PastReadings(const std::filesystem::path& file, CounterBase clock)
   std::ranges::sort(earlier_, {}, order_of);
 }
 
-void PastReadings::keep(const Answer& now, const Answer& later, const Evidence& evidence) {
+void PastReadings::keep(const Answer& now, const Answer& later, const Evidence& evidence,
+                        std::optional<Nanos> chip_lead) {
   if (!later.interval && !later.group_interval) return;
-  Moment moment{now.boot, clock_, now.era.number, now.counter};
+  Moment moment{now.boot, clock_, now.era.number, now.counter, {}, chip_lead};
   if (now.time && later.time) moment.times = {*now.time, *later.time};
   for (const SharedBytes& part : evidence) moment.parts.push_back(*part);
   const Bytes slot = encode(moment);
@@ -139,7 +149,8 @@ void PastReadings::forget() {
 
 std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Counter reading, Member self,
                                                                 const Roster& roster, Counter now,
-                                                                const Answer& present) const {
+                                                                const Answer& present,
+                                                                std::optional<Nanos> chip_lead) const {
   const auto next = std::ranges::upper_bound(earlier_, std::pair(boot, reading), {}, order_of);
   if (next == earlier_.begin()) return std::nullopt;
   const auto moment = std::prev(next);
@@ -163,12 +174,15 @@ std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Cou
     if (!bytes || !parts.emplace_back(read_part(*bytes, roster).value)) return std::nullopt;
     evidence.push_back(std::make_shared<const Bytes>(std::move(*bytes)));
   }
-  // The host's clock may have stood still since, as in a paused virtual machine.
-  if (conflict(answer_from(parts, {self.device, self.boot, now}, roster).value, present)) return std::nullopt;
   const auto time =
       same_era ? time_at(reading, *moment, next == earlier_.end() ? nullptr : &*next) : std::nullopt;
   auto [answer, problem] = answer_from(parts, {self.device, self.boot, at, time}, roster);
   if (problem || (!same_era && !answer.true_interval)) return std::nullopt;
+  // The host's clock may have stood still since, as in a paused virtual machine.
+  const Nanos chip_slack = kSecond + drift(now - (moment->at + shift), kTimelinePpb);
+  if (conflict(answer, present, now - at, roster.rules().ratings) ||
+      (chip_lead && moment->chip_lead && *chip_lead - chip_slack > *moment->chip_lead))
+    return std::nullopt;
   if (!same_era) answer.reason = Reason::starting;
   return std::pair(answer, std::move(evidence));
 }

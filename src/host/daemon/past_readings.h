@@ -26,6 +26,7 @@ class PastReadings {
     std::uint32_t era = 0;
     Counter at;
     std::optional<Interval<MeshTime>> times;  ///< Its clock then, and as it would be `kServes` later.
+    std::optional<Nanos> chip_lead;           ///< As `Platform` gives it.
     std::vector<Bytes> parts;
   };
 
@@ -33,15 +34,17 @@ class PastReadings {
   PastReadings(const std::filesystem::path& file, CounterBase clock);
 
   /// Call every `kGap`, with the answers for now and for `kServes` later, and the evidence for the second.
-  void keep(const Answer& now, const Answer& later, const Evidence& evidence);
+  void keep(const Answer& now, const Answer& later, const Evidence& evidence,
+            std::optional<Nanos> chip_lead = {});
   /// For a device that has taken its answers back.
   void forget();
   /// The answer for a reading of an earlier start, as one of the start `self`, whose counter reads `now`.
   /// Of another era's, only the bounds on true time are left. There is none if its evidence cannot explain
-  /// the `present` answer.
+  /// the `present` answer, or the chip shows a pause since.
   [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(BootId boot, Counter reading, Member self,
                                                                   const Roster& roster, Counter now,
-                                                                  const Answer& present = {}) const;
+                                                                  const Answer& present = {},
+                                                                  std::optional<Nanos> chip_lead = {}) const;
 
  private:
   Descriptor file_;

@@ -18,6 +18,7 @@ class Recalling : public testing::Test {
   static constexpr MeshTime kZero{1'000'000 * kSecond};
   static constexpr CounterBase kClock{5, 1'000 * kSecond};
   static constexpr CounterBase kNextClock{5, 1'202 * kSecond};
+  static constexpr Nanos kChipLead = 1'800'000'000 * kSecond;
 
   Recalling() {
     PastReadings past(file, kClock);
@@ -25,7 +26,7 @@ class Recalling : public testing::Test {
       const Mark mark{{at}, {kZero + at, kZero + at}};
       past.keep({.counter = {at}, .boot = kFirst, .time = kZero + at},
                 {.time = kZero + at + PastReadings::kServes, .interval = mark.bounds},
-                {std::make_shared<const Bytes>(encode_part(mark))});
+                {std::make_shared<const Bytes>(encode_part(mark))}, kChipLead);
     }
   }
 
@@ -66,6 +67,19 @@ TEST_F(Recalling, NoOtherDoes) {
   EXPECT_FALSE(recall(PastReadings(file, {6, kNextClock.origin}), 190 * kSecond)) << "after a suspend";
   PastReadings(file, kClock).forget();
   EXPECT_FALSE(recall(PastReadings(file, kNextClock), 190 * kSecond));
+}
+
+TEST_F(Recalling, NoneDoesOnceTheMinesTimeOrAChipShowsAPause) {
+  const PastReadings past(file, kNextClock);
+  for (const Nanos pause : {Nanos{0}, 2 * kSecond}) {
+    const auto recalls = [&](const Answer& present, std::optional<Nanos> chip_lead) {
+      return past.recall(kFirst, {201 * kSecond}, {0, 8}, *mine.roster, {90 * kSecond}, present, chip_lead)
+          .has_value();
+    };
+    const MeshTime time = kZero + 292 * kSecond + pause;
+    EXPECT_EQ(recalls({.interval = {{time, time}}}, {}), pause == 0);
+    EXPECT_EQ(recalls({}, kChipLead + pause), pause == 0);
+  }
 }
 
 TEST_F(Recalling, DamageCostsOnlyAnswers) {

@@ -81,6 +81,8 @@ class Platform {
   virtual HostTime host_time(Counter at) = 0;
   /// Present if any process can read the counter from the host's clock. Only then is there a shared page.
   virtual std::optional<HostCounter> host_counter() { return std::nullopt; }
+  /// A calendar chip less that clock, if the host has one. It leaps if the host is paused.
+  virtual std::optional<Nanos> chip_lead() { return std::nullopt; }
 
   /// Called once, when the device exists and its socket listens. `port` lives until `serve` returns.
   virtual void start(Port& port) = 0;

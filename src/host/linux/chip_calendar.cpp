@@ -1,6 +1,7 @@
 #include "host/linux/chip_calendar.h"
 
 #include "common/utc/utc.h"
+#include "device/bounds/windows.h"
 #include "device/wire/claim.h"
 
 namespace meshtime {
@@ -69,15 +70,25 @@ bool ChipCalendar::is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const
   });
 }
 
-Nanos ChipCalendar::pause_by_any_chip(const HostReading& last) const {
+Nanos ChipCalendar::pause_by_any_chip(const HostReading& last, const MineRules& rules) {
+  const auto before = std::exchange(gained_, {});
+  Nanos pause = 0;
   for (const ChipReading& chip : host_.chips) {
     const auto was = std::ranges::find(last.chips, chip.name, &ChipReading::name);
     if (was == last.chips.end() || !fault_of(*was, last.now).empty() || !fault_of(chip, host_.now).empty())
       continue;
-    const Nanos leap = chip.less_raw - was->less_raw;
-    if (leap > kSecond && is_off_date(chip.less_raw, leap, zone_of(past_date(was->less_raw)))) return leap;
+    const Nanos leap =
+        chip.less_raw - was->less_raw + (before.contains(chip.name) ? before.at(chip.name) : 0);
+    if (leap <= kSecond) {
+      gained_[chip.name] =
+          std::max<Nanos>(leap - drift(host_.now - last.now, 2 * rules.ratings.offset_ppb), 0);
+    } else if ((relies_on_chips(rules) && has_date_leapt()) ||
+               is_off_date(chip.less_raw, leap, zone_of(past_date(was->less_raw)))) {
+      pause = pause == 0 ? leap : pause;
+    }
   }
-  return 0;
+  if (pause > 0) gained_.clear();
+  return pause;
 }
 
 std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading, bool has_time) {
@@ -93,19 +104,21 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
   const bool own_is_sound = own != host_.chips.end() && fault_of(*own, now).empty();
   if (own_is_sound) {
     const Nanos leap = own->less_raw - set_by_ - less_raw_;
-    if (std::abs(leap) > kSecond && !is_off_date(own->less_raw, leap, zone_)) {
+    const bool on_date = !is_off_date(own->less_raw, leap, zone_);
+    if (leap > kSecond && relies_on_chips(rules) && (!on_date || has_date_leapt())) return kPaused;
+    if (std::abs(leap) > kSecond && on_date) {
       set_by_ += leap;
       zone_ = zone_of(past_date(own->less_raw));
-    } else if (leap > kSecond && relies_on_chips(rules)) {
-      return kPaused;
     }
     less_raw_ = own->less_raw - set_by_;
     lag_ = own->lag;
     ticked_ = own->ticked;
-  } else if (const Nanos pause = pause_by_any_chip(last); pause > 0) {
+    gained_.clear();
+  } else if (const Nanos pause = pause_by_any_chip(last, rules); pause > 0) {
     if (relies_on_chips(rules)) return kPaused;
     less_raw_ += pause;
   }
+  watch_date(last);
   keep_ties();
   // What it saves from then on is tied to whatever chips there are, and a new start would break its
   // forecasts.
@@ -117,6 +130,37 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
            !chip.was_reset;
   };
   return std::ranges::any_of(host_.chips, is_new) ? "a sound calendar chip has been found" : "";
+}
+
+std::optional<Nanos> ChipCalendar::chip_lead() const {
+  if (ticked_) return less_raw_ + set_by_;
+  const auto chip = std::ranges::find_if(
+      host_.chips, [&](const ChipReading& each) { return fault_of(each, host_.now).empty(); });
+  return chip != host_.chips.end() ? std::optional(chip->less_raw) : std::nullopt;
+}
+
+// The date is read at once, and a chip only at its next tick.
+void ChipCalendar::watch_date(const HostReading& last) {
+  may_have_paused_ = false;
+  const Nanos lead = host_.date - host_.now.ns;
+  if (lead - (last.date - last.now.ns) > kSecond) date_leapt_ = host_.now;
+  const auto is_unread = [&](const ChipReading& chip) {
+    return fault_of(chip, host_.now).empty() && chip.ticked < date_leapt_;
+  };
+  if (std::ranges::any_of(host_.chips, is_unread)) return;
+  if (has_date_leapt()) ++edition_;
+  date_lead_ = lead;
+}
+
+Nanos ChipCalendar::leap_with_date(const ChipNote& then) const {
+  if (then.run != run_ || !then.leads) return 0;
+  const Nanos slack = kSecond + drift(host_.now.ns - (then.reading - then.leads->calendar), kTimelinePpb);
+  Nanos leap = 0;
+  for (const auto& [name, tie] : ties()) {
+    if (const auto was = then.ties.find(name); was != then.ties.end() && was->second != kUntied)
+      leap = std::max(leap, less_raw_ + tie.earliest - then.leads->calendar - was->second.earliest);
+  }
+  return std::min(leap, date_lead_ - then.leads->date) > slack ? leap : 0;
 }
 
 ChipTies ChipCalendar::ties() const {
@@ -187,6 +231,11 @@ CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
   // The device may have read the calendar before its chip was trimmed, or after.
   if (verdict.ahead)
     verdict.ahead = verdict.ahead->widened(std::abs(less_raw_ - first_less_raw_) + std::abs(set_by_));
+  // The verdict then holds both a pause and none, and the counter is not to be preferred to it.
+  if (const Nanos leap = leap_with_date(*then); leap > 0 && verdict.ahead) {
+    verdict.ahead->latest += leap;
+    may_have_paused_ = true;
+  }
   return verdict;
 }
 

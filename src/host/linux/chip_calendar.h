@@ -44,20 +44,31 @@ class ChipCalendar : public CalendarWitness {
   [[nodiscard]] RawTime read_at() const { return host_.now; }
   [[nodiscard]] const CalendarBase& base() const { return base_; }
   [[nodiscard]] const std::vector<ChipReading>& chips() const { return host_.chips; }
+  /// Its own chip, or else another that is sound, less the raw clock.
+  [[nodiscard]] std::optional<Nanos> chip_lead() const;
 
   [[nodiscard]] Bytes note() const override {
-    return encode(ChipNote{run_, host_.now.ns + less_raw_, kept_ties_, kept_date_});
+    return encode(
+        ChipNote{run_, host_.now.ns + less_raw_, kept_ties_, kept_date_, {{less_raw_, date_lead_}}});
   }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
-  [[nodiscard]] bool is_off_date() const override { return is_off_date(less_raw_ + set_by_, 0, zone_); }
+  [[nodiscard]] bool is_off_date() const override {
+    return may_have_paused_ || is_off_date(less_raw_ + set_by_, 0, zone_);
+  }
   CalendarVerdict judge(std::uint64_t name, ByteView note) override;
 
  private:
   [[nodiscard]] bool is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const;
-  /// Since that reading, or 0.
-  [[nodiscard]] Nanos pause_by_any_chip(const HostReading& last) const;
+  /// Adds up what each has gained since that reading. 0 until that shows a pause.
+  Nanos pause_by_any_chip(const HostReading& last, const MineRules& rules);
   [[nodiscard]] Nanos past_date(Nanos less_raw) const { return host_.now.ns + less_raw - host_.date; }
+  /// A chip that leaps with the date may have been set from it, or have run on through a pause after which
+  /// the date was put right.
+  [[nodiscard]] bool has_date_leapt() const { return host_.date - host_.now.ns - date_lead_ > kSecond; }
+  void watch_date(const HostReading& last);
+  /// How far the chips have leapt with the date since a note of this run. 0 if they have not.
+  [[nodiscard]] Nanos leap_with_date(const ChipNote& then) const;
   /// Of the chips that are sound.
   [[nodiscard]] ChipTies ties() const;
   void keep_ties();
@@ -69,7 +80,11 @@ class ChipCalendar : public CalendarWitness {
   ChipTies kept_ties_;
   std::optional<Interval<Nanos>> kept_date_;
   std::uint32_t edition_ = 0;
-  std::vector<std::uint64_t> awaited_;  ///< Chips without which the last blackout cannot be timed.
+  std::vector<std::uint64_t> awaited_;           ///< Chips without which the last blackout cannot be timed.
+  std::map<std::uint64_t, Nanos> gained_;        ///< By chip, beyond any drift, while it follows none.
+  Nanos date_lead_ = host_.date - host_.now.ns;  ///< As in `ChipNote::Leads`.
+  RawTime date_leapt_;
+  bool may_have_paused_ = false;  ///< By the last verdict, until the next reading.
   bool lost_count_ = false;
   bool had_time_ = false;
   std::optional<RawTime> ticked_;  ///< Of the chip that it follows. Absent if there is none.

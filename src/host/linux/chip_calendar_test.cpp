@@ -200,5 +200,45 @@ TEST(ChipCalendar, SteppedDatesAndHiddenResetAndTrimmedChipsOnlyWidenWhatAStartR
   EXPECT_GT(judged.withheld, 1'000);
 }
 
+/// A chip that had no date at the start is set. Then the host is paused for that long in every five seconds.
+/// Returns how much it has lost by the time that it notices.
+std::optional<Nanos> lost_until_noticed(Nanos pause) {
+  ChipCalendar calendar(kRules, 1, {.date = kToday}, {});
+  for (Nanos turn = 0; turn < 20'000; ++turn) {
+    const RawTime now{turn * 5 * kSecond};
+    const ChipReading chip{7, "", true, true, kToday + turn * pause, now, kLag, true};
+    if (!calendar.take(kRules, {now, kToday + now.ns, {chip}}, true).empty()) return turn * pause;
+  }
+  return std::nullopt;
+}
+
+TEST(ChipCalendar, AChipThatWasSetAfterTheStartAddsUpShortPausesButNotItsDrift) {
+  EXPECT_EQ(lost_until_noticed(400 * kMillisecond), 1'200 * kMillisecond);
+  EXPECT_FALSE(lost_until_noticed(drift(5 * kSecond, 2 * kRules.ratings.offset_ppb)));
+}
+
+bool shows_a_pause(Nanos chip_leap, Nanos date_leap, Nanos date_first_by = 0) {
+  const auto read = [&](Nanos at) {
+    const ChipReading chip{7,           "",  true, true, kToday + (at < 20 * kSecond ? 0 : chip_leap),
+                           RawTime{at}, kLag};
+    return HostReading{{at}, kToday + at + (at < 20 * kSecond - date_first_by ? 0 : date_leap), {chip}};
+  };
+  ChipCalendar calendar(kRules, 1, read(0), {});
+  for (Nanos at = kSecond; at < 30 * kSecond; at += kSecond) {
+    if (!calendar.take(kRules, read(at), true).empty()) return true;
+  }
+  return false;
+}
+
+TEST(ChipCalendar, AChipThatLeapsWithTheDateShowsAPauseAndOneThatFollowsItDoesNot) {
+  EXPECT_TRUE(shows_a_pause(20 * kSecond, 20 * kSecond));
+  EXPECT_FALSE(shows_a_pause(20 * kSecond, 20 * kSecond, 2 * kSecond));
+}
+
+TEST(ChipCalendar, DISABLED_APauseIsToldFromAChipThatIsSetOrLeaps) {
+  EXPECT_TRUE(shows_a_pause(3'600 * kSecond, 0)) << "a pause passes for summer time";
+  EXPECT_FALSE(shows_a_pause(5 * kSecond, 0)) << "a faulty chip passes for a pause";
+}
+
 }  // namespace
 }  // namespace meshtime

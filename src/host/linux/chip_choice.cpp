@@ -52,6 +52,10 @@ Bytes encode(const ChipNote& note) {
     out.zigzag(note.date->earliest);
     out.natural(note.date->width());
   }
+  if (note.date && note.leads) {
+    out.zigzag(note.leads->calendar);
+    out.zigzag(note.leads->date);
+  }
   return out.take();
 }
 
@@ -68,6 +72,7 @@ std::optional<ChipNote> decode_chip_note(ByteView bytes) {
     date.earliest = in.zigzag(kLatestChipDate);
     date.latest = date.earliest + in.natural(kUntied.width());
   }
+  if (!in.rest().empty()) note.leads = {in.zigzag(kLatestChipDate), in.zigzag(kLatestChipDate)};
   return in.ok() ? std::optional(note) : std::nullopt;
 }
 

@@ -22,6 +22,12 @@ struct ChipNote {
   ChipTies ties;
   /// The host's date less the calendar's clock, which is where a chip would be set to.
   std::optional<Interval<Nanos>> date;
+  /// The calendar's clock and the host's date, each less the raw clock. They are saved only with a `date`.
+  struct Leads {
+    Nanos calendar = 0;
+    Nanos date = 0;  ///< Leaving out a leap after which the chips have yet to be read.
+  };
+  std::optional<Leads> leads;
 };
 
 /// A host may keep its chips in local time. Of a chip that is so far past its date, how much may be its
