@@ -1,5 +1,6 @@
 #include "device/evidence/part.h"
 
+#include "device/roster/roles.h"
 #include "device/wire/fields.h"
 
 namespace meshtime {
@@ -218,7 +219,7 @@ Checked<Grounds> sort_parts(std::span<const PartPtr> parts, const Reading& readi
     if (const auto* held = std::get_if<Seam>(&part->content)) set_once(seam, grounds.seam = *held);
   }
   Viewpoint view{.self = {reading.device, reading.boot},
-                 .vehicle = roster.entry(reading.device).value_or(RosterEntry{}).vehicle,
+                 .vehicle = is_listed_as(&RosterEntry::vehicle, reading.device, roster),
                  .rules = roster.rules()};
   for (const PartPtr& part : parts) {
     const auto* held = std::get_if<BearingPart>(&part->content);

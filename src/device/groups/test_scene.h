@@ -22,6 +22,7 @@ class TestScene {
     Position position;
     Counter cut_off = Counter::never();  ///< From then on, no news of that datum reaches it.
     std::optional<Serials> serials;      ///< In place of those of the newest lines.
+    std::vector<BeaconExtra> extras;
   };
 
   explicit TestScene(DeviceId devices = 40, const MineRules& rules = {})
@@ -116,6 +117,7 @@ class TestScene {
       news.position.followed = speaker.serials.value_or(serials_of(datum));
     }
     beacon.payload = encode(news);
+    beacon.extras = speaker.extras;
     return beacon;
   }
 };

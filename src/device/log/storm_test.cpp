@@ -182,6 +182,14 @@ TEST_P(Crosscut, ExposesTheStampAndARestartDoesNotForgetThat) {
   expect_exposed_for(30 * kSecond);
 }
 
+TEST_P(Crosscut, IsNotMissedByAnIssuerThatWasFrozenAsItOpened) {
+  auto frozen = std::move(mesh.nodes[0].log);
+  is_open = true;
+  mesh.run(18 * kSecond);
+  mesh.nodes[0].log = std::move(frozen);
+  expect_exposed_for(kClearWithin);
+}
+
 TEST_P(Crosscut, IsToldThoughItsEndsHaveJustBeenPaused) {
   std::unique_ptr<Log> near = std::move(mesh.nodes[5].log);
   std::unique_ptr<Log> far = std::move(mesh.nodes[far_end].log);

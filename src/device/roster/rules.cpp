@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/codec.h"
+#include "device/roster/roles.h"
 
 namespace meshtime {
 namespace {
@@ -48,7 +49,7 @@ bool is_voter(const Roster& roster, DeviceId device) {
 }
 
 bool has_a_vote(const Roster& roster, DeviceId device) {
-  return is_voter(roster, device) && !roster.entry(device).value_or(RosterEntry{}).revoked;
+  return is_voter(roster, device) && !is_listed_as(&RosterEntry::revoked, device, roster);
 }
 
 Digest ticket_of(const PublicKey& authority, DeviceId device, const Scheme& scheme) {

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "device/roster/roles.h"
+
 namespace meshtime {
 namespace {
 
@@ -23,7 +25,7 @@ std::optional<Nanos> offset_of(const Watch& watch, const Neighbour& neighbour) {
 }  // namespace
 
 Reason why_no_lease(const Situation& situation, bool has_interval, bool beyond_feeds) {
-  if (situation.roster->entry(situation.self.device).value_or(RosterEntry{}).revoked) return Reason::revoked;
+  if (is_listed_as(&RosterEntry::revoked, situation.self.device, *situation.roster)) return Reason::revoked;
   if (!situation.followed || situation.orphan_for) {
     if (situation.uptime < 8 * Pace(situation.rules()).period) return Reason::starting;
     const auto liars = static_cast<std::size_t>(situation.rules().tolerated_faults);

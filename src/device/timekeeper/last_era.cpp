@@ -1,5 +1,6 @@
 #include "device/timekeeper/last_era.h"
 
+#include "device/roster/roles.h"
 #include "device/timekeeper/time_cover.h"
 
 namespace meshtime {
@@ -7,8 +8,6 @@ namespace {
 
 // By then the ceiling on any disk has been passed.
 constexpr Nanos kTellFor = 900 * kSecond;
-// The two eras' times part by less than a thousandth of that, and a clock may have led its own.
-constexpr Nanos kMostAhead = (kUsualLeadSeconds + 2) * kSecond;
 constexpr Nanos kFurthestBehind = kWorthWaiting + kMostAhead;
 
 // The word of a neighbour with no group says only that it knows the last era's time, and so can found one.
@@ -25,37 +24,48 @@ bool neighbours_carry_on(const Situation& situation, Word word) {
                                }) >
          static_cast<std::ptrdiff_t>(
              liars_in_reach(situation.rules(),
-                            situation.roster->entry(situation.self.device).value_or(RosterEntry{}).vehicle));
+                            is_listed_as(&RosterEntry::vehicle, situation.self.device, *situation.roster)));
 }
 
-struct Warning {
-  std::optional<MeshTime> time;
-  std::uint8_t hops = 0;  ///< From the device that knows it.
+// A word that has come a hop further must say this much more to be passed on, so an echo never is.
+constexpr std::int64_t kWorthAHopSeconds = 2;
+
+struct Warnings {
+  std::optional<MeshTime> at_start;  ///< The furthest that an earlier era's time can have been then.
+  std::optional<MeshTime> seconded;  ///< The same, by two words.
+  EarlierEra to_pass;                ///< As of now.
+  std::uint8_t hops = 0;             ///< From the device that knows that. 0 if there is none.
 };
 
-// The furthest that an earlier era's time can have been at this device's start. One neighbour may be all
-// that is left of those who knew, and a false word costs only silence.
-Warning warned_of(const Situation& situation, std::uint8_t within_hops = kMostCoverHops) {
-  Warning furthest;
-  const auto add = [&](Nanos time, std::uint8_t hops) {
-    if (hops <= within_hops &&
-        std::pair(std::optional(MeshTime{time}), furthest.hops) > std::pair(furthest.time, hops))
-      furthest = {MeshTime{time}, hops};
+// One neighbour may be all that is left of those who knew, and a false word costs only silence.
+Warnings warned_of(const Situation& situation) {
+  Warnings all;
+  const auto add = [&](EarlierEra word, std::uint8_t hops, Nanos age) {
+    const Nanos since_start = word.runs_on ? std::max<Nanos>(situation.uptime - age, 0) : 0;
+    // Each relay rounds down, and may have preferred a nearer word.
+    const std::int64_t lost_s = (hops - 1) * (kMostCoverHops - 1) * kWorthAHopSeconds;
+    const MeshTime time{(word.reached_s + lost_s) * kSecond + kMostAhead - since_start +
+                        drift(since_start, 1000 * kPpm)};
+    if (time > all.seconded) all.seconded = time;
+    if (time > all.at_start) std::swap(all.seconded, all.at_start);
+    if (word.runs_on) word.reached_s = std::min(word.reached_s + age / kSecond, kMaxSeconds);
+    const bool says_more = word.reached_s - all.to_pass.reached_s > (hops - all.hops) * kWorthAHopSeconds;
+    if (hops >= kMostCoverHops || !says_more) return;
+    all.to_pass = word;
+    all.hops = hops;
   };
   for (const Peer& peer : situation.peers->all()) {
     if (peer.flagged) continue;
-    if (const auto& earlier = peer.position.earlier_era) {
-      const Nanos since_start = std::max<Nanos>(situation.uptime - (situation.now - peer.heard), 0);
-      const Nanos run = earlier->runs_on ? since_start - drift(since_start, 1000 * kPpm) : 0;
-      add(earlier->reached_s * kSecond - run + kMostAhead, 1);
-    }
+    const Nanos age = situation.now - peer.heard;
+    if (const auto& earlier = peer.position.earlier_era) add(*earlier, 1, age);
     const Neighbour* neighbour = situation.neighbourhood->find(peer.member.device);
     Reader in(neighbour != nullptr ? neighbour->beacon.extra(BeaconExtra::earlier_era) : ByteView());
-    const std::uint8_t hops = in.byte();
-    if (const Nanos time = in.natural(kMaxSeconds) * kSecond; in.ok())
-      add(time, std::max<std::uint8_t>(hops, 1));
+    const std::uint8_t hops = std::max<std::uint8_t>(in.byte(), 1);
+    if (const std::int64_t told = in.natural(2 * kMaxSeconds + 1);
+        in.ok() && situation.roster->era().number > 0)
+      add({told / 2, told % 2 != 0}, hops, age);
   }
-  return furthest;
+  return all;
 }
 
 std::optional<EarlierEra> later_of(std::optional<MeshTime> fixed, std::optional<MeshTime> running) {
@@ -106,16 +116,19 @@ std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Sav
 }
 
 std::optional<BeaconExtra> LastEra::passed_warning(const Situation& situation, const Saved& saved) const {
-  const auto [time, hops] = warned_of(situation, kMostCoverHops - 1);
+  const auto [at_start, seconded, word, hops] = warned_of(situation);
   const auto& view = situation.followed;
   const bool has_time = view && (view->leased() || saved.recall);
-  if (!time || situation.roster->era().number == 0 || (has_time && !too_far_behind(view->time(), *time)))
+  if (hops == 0 || situation.roster->era().number == 0 ||
+      (has_time && !too_far_behind(view->time(), {word.reached_s * kSecond + kMostAhead})))
     return std::nullopt;
-  if (const auto own = warning(situation, saved); own && time->ns <= own->reached_s * kSecond + kMostAhead)
+  // Two that run on are rounded at different instants.
+  if (const auto own = warning(situation, saved);
+      own && word.reached_s - (word.runs_on ? 1 : 0) <= own->reached_s)
     return std::nullopt;
   Writer out;
   out.byte(static_cast<std::uint8_t>(hops + 1));
-  out.natural(std::clamp<std::int64_t>(divide_up(time->ns, kSecond), 0, kMaxSeconds));
+  out.natural(2 * word.reached_s + (word.runs_on ? 1 : 0));
   return BeaconExtra{BeaconExtra::earlier_era, out.take()};
 }
 
@@ -132,13 +145,16 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
   // A neighbour in another era may be about to bring a roster that this device once had.
   const bool others =
       std::ranges::any_of(situation.peers->all(), [&](const Peer& peer) { return peer.position.era != era; });
+  const Warnings warnings = warned_of(situation);
+  // In the first era, neighbours warn only of their own ceilings. A liar must not keep a new mine silent.
   if (era.number == 0 || saved.recall)
-    return std::max(past_forecasts(saved.ceiling, situation.rules()),
-                    others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
+    return std::max({past_forecasts(saved.ceiling, situation.rules()),
+                     others ? std::optional(at_start + kFurthestBehind) : std::nullopt,
+                     era.number == 0 ? warnings.seconded : std::nullopt});
   // With only one earlier era, two that saw its time carry on outvote a warning.
   const bool refuted = era.number == 1 && neighbours_carry_on(situation, Word::of_this_group);
   return std::max({on_disk(situation, saved), std::optional(at_start + kFurthestBehind),
-                   refuted ? std::nullopt : warned_of(situation).time});
+                   refuted ? std::nullopt : warnings.at_start});
 }
 
 }  // namespace meshtime

@@ -8,6 +8,9 @@
 
 namespace meshtime {
 
+/// Added to each warning, as a clock may have led its era's time, and two eras' times part a little.
+inline constexpr Nanos kMostAhead = (kUsualLeadSeconds + 2) * kSecond;
+
 class LastEra {
  public:
   /// The device has gone from one era to the next while it ran, so it knows the last time that it gave.

@@ -84,6 +84,34 @@ TEST_F(NewEra, ADeviceWarnsOfTheLastErasTimeForAsLongAsThisOneIsFarBehind) {
   EXPECT_TRUE(told.runs_on);
 }
 
+TEST_F(NewEra, AWarningThatIsPassedOnHoldsForADeviceThatStartedLongAfterTheRelay) {
+  const MeshTime far = time() + 86'400 * kSecond;
+  const Saved empty{.era = {1}};
+  speakers[1].position = {.era = tag_of(roster().era().id()),
+                          .earlier_era = EarlierEra{far.ns / kSecond, true}};
+  for (int hops = 2; hops <= 4; ++hops) {
+    Situation relay = situation();
+    relay.uptime = 600 * kSecond;
+    speakers[1].extras = {last.passed_warning(relay, empty).value()};
+    speakers[1].position.earlier_era.reset();
+    Situation told = situation();
+    EXPECT_GE(last.ceiling(told, empty, time()), far) << hops;
+    told.uptime = 600 * kSecond;
+    EXPECT_LT(last.ceiling(told, empty, time()), far - 500 * kSecond) << "it does not run away";
+  }
+  EXPECT_FALSE(last.passed_warning(situation(), empty));
+}
+
+TEST_F(NewEra, AWarningThatComesBackDoesNotShortenItsOwnReach) {
+  const Saved empty{.era = {1}};
+  speakers[1].position = {.era = tag_of(roster().era().id()),
+                          .earlier_era = EarlierEra{time().ns / kSecond + 86'400, true}};
+  for (int turn = 0; turn < 10; ++turn) {
+    speakers[2].extras = {last.passed_warning(situation(), empty).value()};
+    EXPECT_EQ(speakers[2].extras[0].body.at(0), 2);
+  }
+}
+
 TEST_F(NewEra, ADeviceThatRanThroughVouchesOnlyForATimeThatIsNotFarBehindItsLast) {
   EXPECT_FALSE(last.carries_on(situation()));
   last.carry_on(time(), now);

@@ -26,7 +26,7 @@ std::optional<MeshTime> PauseWatch::told_by(const Neighbour& neighbour) const {
 }
 
 std::optional<MeshTime> PauseWatch::shown_by(TrueTime passed, Counter at, const Held& held) const {
-  if (liars_ == 0 || !held.tie || !held.mark) return std::nullopt;
+  if (!held.tie || !held.mark) return std::nullopt;
   passed.ns = std::clamp<Nanos>(passed.ns, 0, kMaxTime / 2);
   const MeshTime time = held.tie->time_line({passed, passed}).earliest;
   const Nanos ahead = time - held.mark->cone(at, ratings_).latest;
@@ -38,7 +38,7 @@ std::optional<MeshTime> PauseWatch::shown_by(TrueTime passed, Counter at, const 
 std::optional<MeshTime> PauseWatch::review(const std::optional<Pulse>& pulse,
                                            const Neighbourhood& neighbourhood, const FeedFamilies& families,
                                            const Held& held, Counter now) const {
-  if (liars_ == 0 || !held.mark) return std::nullopt;
+  if (!held.mark) return std::nullopt;
   const Mark mark = *held.mark;
   MeshTime least = MeshTime::never();
   std::vector<std::uint32_t> words;

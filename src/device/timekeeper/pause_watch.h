@@ -19,7 +19,9 @@ class PauseWatch {
   };
 
   PauseWatch(const MineRules& rules, bool vehicle, EraId era)
-      : ratings_(rules.ratings), liars_(liars_in_reach(rules, vehicle)), era_(tag_of(era)) {}
+      : ratings_(rules.ratings),
+        liars_(std::max<std::size_t>(liars_in_reach(rules, vehicle), 1)),
+        era_(tag_of(era)) {}
 
   /// If that true time puts mesh time well past the mark, the least that it was at that reading.
   [[nodiscard]] std::optional<MeshTime> shown_by(TrueTime passed, Counter at, const Held& held) const;

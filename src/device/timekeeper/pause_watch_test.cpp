@@ -1,6 +1,7 @@
 // Every device of an anchored mine is paused with its counter, as on one hypervisor. The feeds run on.
 #include <gtest/gtest.h>
 
+#include "device/timekeeper/feed_families.h"
 #include "device/timekeeper/test_room.h"
 
 namespace meshtime {
@@ -43,6 +44,41 @@ TEST(Pause, ThatFeedsShowStopsEveryWrongAnswerWithinSecondsAndTheTimeComesBack) 
   }
 }
 
+void expect_true_time_after_a_pause(TestRoom& room, Nanos within) {
+  room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = 10 * kSecond;
+  room.run(within);
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    const Answer answer = room.answer(device);
+    const Nanos truth = TestRoom::kEpoch + room.now + 10 * kSecond;
+    EXPECT_TRUE(answer.true_interval && answer.true_interval->contains({truth})) << device;
+    EXPECT_TRUE(!answer.interval || answer.interval->widened(kSecond).contains({truth})) << device;
+  }
+}
+
+TEST(Pause, IsShownToAMineThatHasUtcButNoTimeYetAfterABlackout) {
+  const MineRules rules{.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm, .wander_ppb_s = 100}};
+  for (std::uint64_t seed = 17; seed < 38; seed += 2) {
+    SCOPED_TRACE(seed);
+    TestRoom room(5, 2, seed, rules);
+    room.feed_gap_s = 2;
+    for (const DeviceId anchor : {0U, 1U}) {
+      room.nodes[anchor].feed_source = {anchor + 1};
+      room.nodes[anchor].feed_error = 50 * kMicrosecond;
+    }
+    room.run(70 * kSecond);
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) room.start(device, 0);
+    room.run(static_cast<Nanos>(4 + seed / 2) * kSecond);
+    expect_true_time_after_a_pause(room, 60 * kSecond);
+  }
+}
+
+TEST(Pause, IsShownByTwoFeedsWhereNoFaultIsTolerated) {
+  TestRoom room(5, 2, 1, {.tolerated_faults = 0});
+  room.run(100 * kSecond);
+  expect_true_time_after_a_pause(room, 180 * kSecond);
+  EXPECT_TRUE(room.answer(4).anchored);
+}
+
 TEST(Pause, IsNotShownByOneFeedOrByAnyNumberWithOneServer) {
   for (const bool shared : {false, true}) {
     TestRoom room(8, 5, 1);
@@ -74,6 +110,15 @@ TEST(FeedFamilies, TheEndsOfAChainCountOnceWhileItsMiddleIsLateOrRestarts) {
   }
 }
 
+TEST(FeedFamilies, TheEndsOfAChainCountOnceWhereItsMiddleIsOutOfEarshot) {
+  TestRoom room(8, 3, 1);
+  room.reach = 3;
+  room.nodes[0].feed_source = {2, 1};
+  room.nodes[1].feed_source = {1};
+  room.nodes[2].feed_source = {3, 2};
+  expect_no_true_time(room, 60);
+}
+
 TEST(FeedFamilies, AServerUnderTwoAddressesCountsOnceThoughOneAnchorHearsOfEachUpdateFirst) {
   TestRoom room(5, 2, 1);
   for (DeviceId device = 0; device < 2; ++device) room.nodes[device].feed_source = {device + 1, 100};
@@ -85,6 +130,33 @@ TEST(FeedFamilies, AServerUnderTwoAddressesCountsOnceThoughOneAnchorHearsOfEachU
   room.start(1, 0);
   room.run(20 * kSecond);
   EXPECT_TRUE(room.answer(4).true_interval) << "with a server of its own";
+}
+
+TEST(FeedFamilies, WhatASilentAnchorSaidOfAServerGivesWayToALiveOnesWord) {
+  FeedFamilies families(9, kSecond);
+  families.note(2, {1, 2}, false, {});
+  for (const DeviceId anchor : {0U, 1U}) families.note(anchor, {anchor + 1}, false, {});
+  EXPECT_EQ(families.family(0), families.family(1));
+  for (const DeviceId anchor : {0U, 1U}) families.note(anchor, {anchor + 1}, false, {60 * kSecond});
+  EXPECT_NE(families.family(0), families.family(1));
+}
+
+TEST(FeedFamilies, AFlagSplitsNoChainButEndsALinkThatASoundAnchorDenies) {
+  FeedFamilies chain(9, kSecond);
+  for (const DeviceId anchor : {0U, 1U, 2U}) chain.note(anchor, {anchor + 1, anchor}, anchor == 1, {});
+  EXPECT_EQ(chain.family(0), chain.family(2));
+  FeedFamilies sound(9, kSecond);
+  for (const DeviceId anchor : {0U, 1U}) sound.note(anchor, {anchor + 1}, false, {});
+  for (const bool flagged : {false, true}) sound.note(2, {1, 2}, flagged, {});
+  EXPECT_NE(sound.family(0), sound.family(1));
+}
+
+TEST(FeedFamilies, DISABLED_TheEndsOfAChainCountOnceThoughItsMiddleIsNeverHeard) {
+  TestRoom room(5, 3, 1);
+  for (DeviceId device = 0; device < 3; ++device) room.nodes[device].feed_source = {device + 1, device};
+  room.nodes[1].cut_off = true;
+  room.run(40 * kSecond);
+  EXPECT_FALSE(room.answer(4).true_interval) << "one source counts twice";
 }
 
 TEST(Pause, OfTwoAnchorsAloneTakesNoTimeFromTheOthers) {

@@ -44,6 +44,32 @@ TEST(Restart, FeedsThatWereAheadAlikeAndAreMendedTurnNoTimeBack) {
   }
 }
 
+TEST(Restart, NorDoTheyOnADeviceThatLosesItsDisk) {
+  TestRoom room(6, 2, 1);
+  set_feeds(room, 100 * kSecond);
+  room.run(100 * kSecond);
+  const MeshTime given = room.answer(5).time.value();
+  set_feeds(room, 0);
+  room.nodes[5].disk.clear();
+  start_all(room);
+  EXPECT_GT(first_time(room, 250 * kSecond), given);
+}
+
+TEST(Restart, DISABLED_ANewEraTurnsNoTimeBackThoughTheOnlyDiskThatWorkedStaysOff) {
+  TestRoom room(7, 2, 3);
+  set_feeds(room, 100 * kSecond);
+  room.run(60 * kSecond);
+  for (DeviceId device = 0; device < 6; ++device) room.nodes[device].read_only = true;
+  room.run(200 * kSecond);
+  const MeshTime given = room.answer(5).time.value();
+  for (TestRoom::Node& node : room.nodes) node.read_only = false;
+  room.nodes[6].cut_off = true;
+  set_feeds(room, 0);
+  sign_an_era(room);
+  start_all(room);
+  EXPECT_GT(first_time(room, 130 * kSecond).value(), given) << "the time goes back";
+}
+
 TEST(Restart, TimeComesBackWhenFeedsAreMendedInARestartThatTheCountersRanThrough) {
   TestRoom room(6, 2, 1);
   for (TestRoom::Node& node : room.nodes) node.counter_base.name = 1;
@@ -534,6 +560,23 @@ TEST(Restart, TwoRebootsInASpellOfLateFramesLeaveNoMarginAndNoOtherRate) {
     EXPECT_LT(std::abs(room.answer(3).time.value() - answer.time.value() - 40 * kSecond),
               drift(40 * kSecond, 15 * kPpm))
         << "seed " << seed;
+  }
+}
+
+TEST(Restart, DISABLED_NorDoRebootsOfAllVotersButOne) {
+  const MineRules rules{.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm, .wander_ppb_s = 100}};
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    TestRoom room(5, 0, seed, rules);
+    start_all(room);
+    ASSERT_TRUE(first_time(room, 120 * kSecond, 3));
+    room.late = 100 * kMillisecond;
+    for (const DeviceId first : {0U, 2U}) {
+      room.run(40 * kSecond);
+      reboot_in_good_order(room, std::array{first, first + 1});
+    }
+    room.late = 0;
+    room.run(240 * kSecond);
+    ASSERT_LT(room.answer(4).interval.value().half_width(), 20 * kMillisecond) << "the margin stays";
   }
 }
 

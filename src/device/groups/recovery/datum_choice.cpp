@@ -3,6 +3,7 @@
 #include <bit>
 #include <limits>
 #include "common/base/sorting.h"
+#include "device/roster/roles.h"
 
 namespace meshtime {
 namespace {
@@ -76,7 +77,7 @@ std::vector<Member> choose_datum(const Situation& situation, bool failed_before,
                                            : restarted ? 1
                                                        : neighbour->link_width.value_or(0) + 1);
     // In a burst a gateway's radio is so busy that the others could take it for lost.
-    const bool gateway = situation.roster->entry(peer->member.device).value_or(RosterEntry{}).gateway;
+    const bool gateway = is_listed_as(&RosterEntry::gateway, peer->member.device, *situation.roster);
     ranked.emplace_back(stays                       ? 0
                         : gateway                   ? std::numeric_limits<double>::max()
                         : peer->position.reach == 0 ? 1
