@@ -100,11 +100,37 @@ std::uint64_t count_in_sources(const fs::path& path) {
              : 0;
 }
 
+/// A backup has all that was listed when it last read this archive in full. Order matters, so those that are
+/// missing go where the damage is, if they are enough to fill it.
+void mend_sources(std::vector<Provenance>& all, const std::vector<Provenance>& taken, const fs::path& path) {
+  const auto is_damaged = [](const Provenance& line) { return line.kind.empty(); };
+  const auto is_a_backups_own = [name = fs::canonical(path).string()](const Provenance& line) {
+    return line.kind == "archive" && line.name == name && line.problem.empty();
+  };
+  const auto backed_up = std::find_if(taken.rbegin(), taken.rend(), is_a_backups_own).base();
+  if (backed_up == taken.begin()) return;
+  for (auto first = all.begin(); (first = std::find_if(first, all.end(), is_damaged)) != all.end();) {
+    const auto end = std::find_if_not(first, all.end(), is_damaged);
+    const auto from =
+        first == all.begin() ? taken.begin() : std::find(taken.begin(), backed_up, *std::prev(first));
+    std::vector missing(from, end == all.end() ? backed_up : std::find(from, backed_up, *end));
+    const std::set<Provenance> earlier(all.begin(), first);
+    std::erase_if(missing,
+                  [&](const Provenance& line) { return earlier.contains(line) || is_damaged(line); });
+    std::size_t hole = 0;
+    std::size_t filled = first == all.begin() ? fmt::formatted_size("{}{}\n", kCountMark, UINT64_MAX) : 0;
+    for (const Provenance& line : std::span(first, end)) hole += line.name.size();
+    for (const Provenance& line : missing) filled += is_a_backups_own(line) ? 0 : to_line(line).size() + 1;
+    first = filled < hole ? end : all.insert(all.erase(first, end), missing.begin(), missing.end());
+  }
+}
+
 /// With no `count`, the lines tell of a loss, after which the earlier ones promise nothing.
 void add_sources_to(const fs::path& path, const std::vector<Provenance>& taken,
                     std::optional<std::uint64_t> count = std::nullopt) {
   const auto alone = lock_file(path / kLockFile);
   std::vector<Provenance> all = sources_in(path);
+  mend_sources(all, taken, path);
   all.insert(all.end(), taken.begin(), taken.end());
   std::set<std::string> listed;
   std::string text;
