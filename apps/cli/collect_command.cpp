@@ -5,6 +5,7 @@
 #include <set>
 
 #include <sodium.h>
+#include "archive/mount_note.h"
 #include "collect_sources.h"
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
@@ -311,8 +312,15 @@ class Collection {
     noting_problem(taken.back(), [&] { require_same_history(source); });
     if (!taken.back().problem.empty()) throw BadInput(taken.back().problem);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
-    if (other && other->is_a_gateways() && arguments_.has("--keep-days"))
+    if (other && other->is_a_gateways() && arguments_.has("--keep-days")) {
+      require_mounted(other->path() / ".collector");
       retired_ += relieve(intake_, *other, days_to_keep(arguments_)).segments;
+    }
+  }
+
+  void require_mounted(const fs::path& stem_of_note) const {
+    if (const std::string doubt = archive::doubt_of_mount(archive_.path(), stem_of_note); !doubt.empty())
+      throw BadInput("it was read, but gives nothing up, as " + doubt);
   }
 
   void take_seals(const Archive& other, bool same_history) {
@@ -356,6 +364,7 @@ class Collection {
     });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
+    require_mounted(given_key_file(arguments_));
     const Freed freed = device.free(safe, archive_);
     acknowledged_ += freed.spans;
     kept_ += freed.kept;

@@ -1,10 +1,12 @@
 #include "archive/commit_log.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "archive/store.h"
 #include "common/base/text.h"
 #include "host/os/entropy.h"
 #include "host/store/page_sums.h"
@@ -108,6 +110,19 @@ void sync(const Descriptor& file, const fs::path& path) {
   if (fdatasync(file.get()) != 0) throw_errno("cannot write " + path.string());
 }
 
+/// The lock is given up at once. A writer that holds it may still take its commit back.
+bool has_no_writer(const fs::path& path) {
+  const Descriptor lock(open((path.parent_path() / kAddingLock).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  return lock ? flock(lock.get(), LOCK_SH | LOCK_NB) == 0 : errno == ENOENT;
+}
+
+bool is_synced(const fs::path& path) try {
+  sync_if_there(path);
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 }  // namespace
 
 Bytes CommitLog::empty(const fs::path& path) {
@@ -166,7 +181,7 @@ CommitLog::News CommitLog::read_on(const RawFile& file) const {
   return news;
 }
 
-bool CommitLog::catch_up(bool /*alone*/) {
+bool CommitLog::catch_up(bool alone) {
   const FileMark mark = FileMark::of(path());
   if (mark == seen_) return true;
   const RawFile file(path());
@@ -174,6 +189,10 @@ bool CommitLog::catch_up(bool /*alone*/) {
                 file.size() < std::min(seen_->size, next_offset(last().get()) + sizeof(Marker))))
     return false;
   News news = read_on(file);
+  // Its events may have been streamed before a power cut took its marker, and no writer may ever come.
+  if (!alone && !news.parcels.empty() && news.parcels.back()->end > news.condition.durable_end &&
+      has_no_writer(path()) && FileMark::of(path()) == mark && is_synced(path()))
+    news.condition.durable_end = news.parcels.back()->end;
   take(std::move(news.parcels), news.condition);
   seen_ = mark;
   return true;

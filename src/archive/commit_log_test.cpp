@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "archive/store.h"
 #include "archive/test_items.h"
 #include "host/os/test_folder.h"
 
@@ -55,6 +56,24 @@ TEST(CommitLog, ABentFileGivesOnlyParcelsThatWereWrittenAndOwnsUpToAnyGap) {
     if (bytes.size() == whole.size() && count < written.condition().end) {
       ASSERT_TRUE(read.condition().damaged) << turn;
     }
+  }
+}
+
+TEST(CommitLog, AWholeCommitThatHasLostItsMarkerIsStreamedOnceItsWriterIsGone) {
+  const TestFolder folder;
+  const std::filesystem::path path = OpenFile::create(folder.path, 0);
+  Random random(1);
+  CommitLog written(path);
+  ASSERT_TRUE(written.catch_up(true));
+  Items items = drawn_items(random, 2000);
+  settle(items);
+  written.append(items, false);
+  std::filesystem::resize_file(path, RawFile(path).size() - sizeof(CommitLog::Marker));
+  for (const bool has_a_writer : {true, false}) {
+    const Descriptor lock = has_a_writer ? lock_within(folder.path / kAddingLock, {}) : Descriptor();
+    CommitLog read(path);
+    ASSERT_TRUE(read.catch_up(false));
+    EXPECT_EQ(read.condition().durable_end, has_a_writer ? 0 : items.size());
   }
 }
 

@@ -1,10 +1,13 @@
 #include "archive/mount_note.h"
 
+#include <fmt/core.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
+#include "common/base/error.h"
 #include "common/base/text.h"
+#include "common/crypto/crypto.h"
 #include "host/os/files.h"
 
 namespace meshtime::archive {
@@ -48,6 +51,21 @@ bool is_unmounted(const std::filesystem::path& archive, bool exists, const std::
 void note_mount(const std::filesystem::path& archive, const std::filesystem::path& note) {
   const std::string text = archive.string() + "\n" + mount_point_of(archive).string() + "\n";
   if (text_in(note) != text) publish_file(note, bytes_of(text), Publish::replace);
+}
+
+std::string doubt_of_mount(const std::filesystem::path& folder, const std::filesystem::path& stem) {
+  const std::filesystem::path path = (absolute(folder).lexically_normal() / "").parent_path();
+  const auto note = std::filesystem::path(stem) +=
+      ".mount-" + to_hex(sha256(bytes_of(path.string()))).substr(0, 8);
+  try {
+    if (is_unmounted(path, true, note))
+      return fmt::format("the disk of {} is not mounted. To do without it, delete {}", path.string(),
+                         note.string());
+    note_mount(path, note);
+  } catch (
+      const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the note's disk may be read-only or full.
+  }
+  return {};
 }
 
 }  // namespace meshtime::archive

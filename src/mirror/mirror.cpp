@@ -298,25 +298,10 @@ RosterPtr ask_for_roster(const std::vector<Address>& seeds, const KeyPair& key) 
 
 namespace {
 
-/// Why the archive may be one that a disk will hide. Empty if nothing shows that.
-std::string doubt_of_mount(const Plan& plan) {
-  const std::filesystem::path path = (absolute(plan.archive).lexically_normal() / "").parent_path();
-  const auto note = std::filesystem::path(plan.key_file) +=
-      ".mount-" + to_hex(sha256(bytes_of(path.string()))).substr(0, 8);
-  try {
-    if (archive::is_unmounted(path, true, note))
-      return fmt::format(
-          "no gateway is relieved, as the disk of {} is not mounted. To do without it, delete {}",
-          path.string(), note.string());
-    archive::note_mount(path, note);
-  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): the key's folder may be read-only.
-  }
-  return {};
-}
-
 Standing run_once(Plan plan, Depot& depot, const std::function<bool(const Standing&)>& go_on) {
-  const std::string doubt = doubt_of_mount(plan);
-  if (!doubt.empty() && std::exchange(plan.relieves, false)) depot.remark(doubt);
+  const std::string doubt = archive::doubt_of_mount(plan.archive, plan.key_file);
+  if (!doubt.empty() && std::exchange(plan.relieves, false))
+    depot.remark("no gateway is relieved, as " + doubt);
   Standing standing;
   {
     Switchboard switchboard(plan, depot);

@@ -168,13 +168,17 @@ OtherTries FirstTries::take(const Batch& batch, const fs::path& folder) {
   const Descriptor alone =
       archive::lock_within(folder / kLockFile, has_keys(batch) ? kPatience : std::chrono::seconds());
   if (!alone) throw archive::Busy("another consumer keeps the index of tries locked");
+  const auto open = [&] {
+    if (!fs::exists(file)) lock_file(file);  // That gives it to the folder's owner.
+    return Database(file, Database::Access::device);
+  };
   try {
-    return take(batch, Database(file, Database::Access::device));
+    return take(batch, open());
   } catch (const DatabaseError& error) {
     if (!error.damage) throw;
   }
   for (const fs::path& each : {journal_of(file), file}) fs::remove(each);
-  return take(batch, Database(file, Database::Access::device));
+  return take(batch, open());
 }
 
 OtherTries FirstTries::take(const Batch& batch) {

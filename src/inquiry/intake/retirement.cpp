@@ -4,6 +4,7 @@
 
 #include "archive/draft.h"
 #include "archive/holdings.h"
+#include "archive/mount_note.h"
 #include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -114,6 +115,8 @@ Retired retire(const Archive& archive, const Retiring& how) {
 }
 
 Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::path& folder) {
+  if (const std::string doubt = archive::doubt_of_mount(folder, archive.folder() / ".shelf"); !doubt.empty())
+    throw BadInput("nothing is retired, as " + doubt);
   make_folder(folder);
   const auto copy = [&](const Segment& segment) {
     copy_segment(segment.name(), archive.store().folder(), folder);

@@ -17,7 +17,7 @@ SENSOR = 7
 
 
 def case(folder: Path) -> None:
-    mine = Site(folder, 8, reach=7, gateways=[0], voters=range(4))
+    mine = Site(folder, 8, reach=7, gateways=[0], voters=range(4), disks_mb=dict.fromkeys(range(8), 600))
     archive = mine.archives[0]
     mine.cut([SENSOR], range(5))
     mine.settle()

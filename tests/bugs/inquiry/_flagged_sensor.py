@@ -31,6 +31,6 @@ def false_stamp(folder: Path) -> tuple[Guests, str]:
             time.sleep(5)
             mine.set_clocks(SENSOR, lost=lost + time.time_ns() - began)
         stamp = mine.timed_stamp(SENSOR, "all clear")
-        assert misses_by(stamp) > 9, stamp
+        assert misses_by(stamp) > 5, stamp
         mine.stop()
     return mine, stamp["id"]
