@@ -24,4 +24,4 @@ A lost issuer with hundreds of exposed logs is cleared more slowly.
 
 ## Reopened
 
-The case then passed in two runs of the tests, and failed in a third, on a quiet machine, at 47% of a core. So some other cost still grows with the number of logs.
+The case then passed in two runs of the tests, and failed in a third, on a quiet machine, at 47% of a core. Each turn still drew a lot for every log. A turn now goes on from where the last ended. In fifteen runs a neighbour then used 2 to 12%.

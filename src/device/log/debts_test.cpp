@@ -500,6 +500,47 @@ TEST(ArchiveDebt, AnAlarmThatHasComeBackToAnEmptyDiskStillCrossesACutCable) {
   }
 }
 
+TEST(ArchiveDebt, TwoAlarmsThatAreOwedToDifferentSilentGatewaysRestBetweenTries) {
+  LogMesh mesh(5, 1, {0, 4}, 2);
+  mesh.nodes[0].cabled = false;
+  mesh.run(kClearWithin);
+  int lost = 0;
+  LogMesh::Node& sensor = mesh.nodes[2];
+  for (const DeviceId gateway : {0U, 4U}) {
+    const Digest digest = sha256(bytes_of(std::to_string(gateway)));
+    mesh.nodes[gateway].on_packet = [&lost, digest](Bytes& message) {
+      const bool has_it = !std::ranges::search(message, digest).empty();
+      lost += has_it ? 1 : 0;
+      return !has_it;
+    };
+    sensor.log->stamp(
+        {.ticket = ++mesh.last_ticket, .digest = digest, .at = sensor.counter(), .urgent = true},
+        sensor.now());
+    const StampResult alarm = mesh.await(mesh.last_ticket);
+    for (int step = 0; step < 30'000; ++step) {
+      mesh.run(kMillisecond);
+      ASSERT_LT(lost, 40);
+    }
+    ASSERT_EQ(mesh.archived(4 - gateway, {alarm}), 1U);
+  }
+}
+
+TEST(ArchiveDebt, HoldersThatKeepPausingStillSendALostIssuersAlarm) {
+  LogMesh mesh(4, 1, {0}, 2);
+  mesh.run(kClearWithin);
+  mesh.nodes[0].on_packet = [](Bytes&) { return false; };
+  const StampResult alarm = mesh.alarm(3).first;
+  mesh.stop(3);
+  mesh.run(kSecond);
+  mesh.nodes[0].on_packet = {};
+  std::array<std::unique_ptr<Log>, 3> frozen;
+  for (int turn = 0; turn < 6; ++turn) {
+    for (const DeviceId holder : {1U, 2U}) std::swap(frozen.at(holder), mesh.nodes[holder].log);
+    mesh.run((turn % 2 == 0 ? 3 : 6) * kSecond);
+  }
+  EXPECT_EQ(mesh.archived(0, {alarm}), 1U);
+}
+
 TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {
   for (const bool revoked : {true, false}) {
     LogMesh mesh(6, 1, {0});

@@ -1,5 +1,5 @@
-"""A fall parts the portal from two deep gateways, and another parts a sensor from all three. The sensor raises an
-alarm, with three copies, and restarts at once on an empty disk. The radio then heals, but the cable stays cut.
+"""A fall parts the portal from two deep gateways, by cable and radio. A sensor behind it raises an alarm, with three
+copies, and restarts at once on an empty disk. The radio then heals, but the cable stays cut.
 
 "If the cable is cut, it also goes by radio to a gateway on each other piece. If its device falls silent or loses its
 disk, the two holders send it." With CONTROL=1 the sensor restarts on its own disk.
@@ -27,11 +27,11 @@ def case(folder: Path) -> None:
         return within(10, lambda: all(shows(mine, gateway, test) for gateway in mine.archives))
 
     until(crosses_the_cut, "an alarm on both pieces of the cable")
-    mine.cut(list(mine.archives), set(range(SIZE)) - set(mine.archives))
+    mine.cut([PORTAL], set(range(SIZE)) - {PORTAL})
     time.sleep(15)
     alarm = mine.client(SENSOR).stamp(meshtime.Event.of(b"CH4 2.1%", label="gas", carry=True, urgent=True))
     assert alarm.copies == 3 and alarm.urgent
-    time.sleep(3)
+    until(lambda: all(shows(mine, gateway, alarm.id) for gateway in DEEP), "the alarm at the deep gateways")
     mine.stop(SENSOR)
     if not CONTROL:
         mine.wipe(SENSOR)

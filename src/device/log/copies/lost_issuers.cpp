@@ -34,6 +34,8 @@ bool LostIssuers::is_gone(DeviceId issuer, Nanos silence) const {
 
 void LostIssuers::run() {
   if (context_.now < look_at_) return;
+  // After a shorter pause, the radio still lists those that it heard.
+  if (context_.now - look_at_ > kListedFor / 2) woke_at_ = context_.now;
   look_at_ = context_.now + kLookEvery;
   const std::map<DeviceId, Absence> before = std::exchange(absent_, {});
   for (const auto& [log, state] : store_.logs()) {
@@ -44,7 +46,7 @@ void LostIssuers::run() {
         known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
     Absence& absence = absent_.try_emplace(log.device, last).first->second;
     // An alarm cannot wait until that is sure.
-    const bool has_alarm = context_.has_gateways() && surroundings_.listened() >= kListedFor &&
+    const bool has_alarm = context_.has_gateways() && context_.now - woke_at_ >= kListedFor &&
                            !(state.urgent & state.entrusted).empty();
     if (absence.lost || !(diskless || has_alarm || is_gone(log.device, context_.now - last.since))) continue;
     absence.lost = true;

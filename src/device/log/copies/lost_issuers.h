@@ -38,6 +38,7 @@ class LostIssuers {
   std::map<DeviceId, Absence> absent_;
   std::set<DeviceId> diskless_;
   Uptime look_at_;
+  Uptime woke_at_ = context_.now;
 };
 
 }  // namespace meshtime

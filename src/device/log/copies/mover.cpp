@@ -176,7 +176,8 @@ void Mover::run() {
 }
 
 void Mover::Alarms::review(const LogState& state, Uptime now) {
-  sent = state.not_at(sent_to, sent & state.urgent);
+  elsewhere = elsewhere & sent;
+  sent = (state.not_at(sent_to, sent) | elsewhere) & state.urgent;
   if (state.urgent.empty()) *this = {};
   if (again_at.due(now) && !std::exchange(sent, {}).empty()) {
     ++turn;
@@ -394,6 +395,7 @@ void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   const std::size_t bytes = allowed(Uptime{}, Way::inward, rule.priority);
   if (bytes == 0) return;
   alarms.sent_to = route->advert.gateway;
+  alarms.elsewhere = alarms.elsewhere | (alarms.sent - state.not_at(alarms.sent_to, alarms.sent));
   debt.places = state.not_at(alarms.sent_to, debt.places);
   const Nanos wait = archives_.send_alarm(
       job_for(rule, debt, bytes), *route, alarms.turn,
@@ -428,6 +430,7 @@ void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   look_at_ = context_.now;
   watch_.on_upload(log, result);
   if (!indebted_.contains(log)) return;
+  if (result.answered) indebted_[log].alarms.elsewhere = {};
   for (Alarms& alarms : indebted_[log].to_failed) {
     if (alarms.sent_to != result.shown_by) continue;
     alarms.shown = alarms.shown | result.sent;

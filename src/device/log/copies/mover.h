@@ -62,6 +62,7 @@ class Mover {
   /// Alarms wait for no failure, and rest after none. Those that were `sent` go again, by the next way.
   struct Alarms {
     RangeSet sent;
+    RangeSet elsewhere;  ///< These went to another, and `sent_to` had them before. Nobody has answered since.
     Deadline again_at;
     unsigned turn = 0;
     DeviceId sent_to = 0;
