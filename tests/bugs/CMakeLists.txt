@@ -3,6 +3,11 @@ if(NOT MESHTIME_TESTS)
   return()
 endif()
 
+# Cases that upgrade from it start after this, so that the build is not counted against their time.
+add_test(NAME last_release_builds
+  COMMAND ${PROJECT_SOURCE_DIR}/tests/client/build-released ${PROJECT_BINARY_DIR}/released-0.5 45e6edaa)
+set_tests_properties(last_release_builds PROPERTIES COST 1000 TIMEOUT 5000 SKIP_RETURN_CODE 77)
+
 function(bug_test name case)
   add_test(NAME bug_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run-case ${case})
   # How long a simulation takes depends only on the machine.
@@ -11,6 +16,10 @@ function(bug_test name case)
     file(STRINGS ${case} simulates REGEX "Simulation|_[a-z_]+\\.toml")
     if(NOT simulates)
       set(kind LABELS processes TIMEOUT 1500)
+    endif()
+    file(STRINGS ${case} upgrades REGEX "released\\(\"0.5\"\\)")
+    if(upgrades)
+      list(APPEND kind DEPENDS last_release_builds)
     endif()
   endif()
   set_tests_properties(bug_${name} PROPERTIES ${kind} SKIP_RETURN_CODE 77

@@ -29,8 +29,10 @@ def case(folder: Path) -> None:
 
     own_cache(operator)
     time.sleep(max(0.0, quiet_until - time.monotonic()))
+    mine.settle()
     began = int(time.time())
-    accident = {mine.stamp(device, f"accident {each}")[0].id for device in range(6) for each in range(10)}
+    stamps = [mine.stamp(device, f"accident {each}")[0] for device in range(6) for each in range(10)]
+    accident = {stamp.id for stamp in stamps}
     span = ["--from", f"@{began - 2}", "--to", f"@{int(time.time()) + 2}"]
     uploaded(mine, "after the accident")
     shutil.rmtree(archive)
@@ -38,7 +40,9 @@ def case(folder: Path) -> None:
     text("collect", archive, backup, kept)
     text("segments", "retire", archive, shelf, "--keep-days", 0)
     text("segments", "attach", archive, shelf, *span)
-    assert set(states(archive)[1:]) == {"retired"} and accident <= timeline(archive, *span)[1]
+    assert set(states(archive)[1:]) == {"retired"}
+    code, listed, warning = timeline(archive, *span)
+    assert accident <= listed, (code, warning, span, [stamp for stamp in stamps if stamp.id not in listed])
 
     if CONTROL:
         shutil.rmtree(auditor)

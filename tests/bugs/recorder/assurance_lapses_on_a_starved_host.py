@@ -18,13 +18,17 @@ from rig.asking import said
 DEVICE, LIMIT_US, ASSURED_NS, BUSY = 3, 2000, 20 * 10**9, 24
 
 
+def confine(mine: Mine, cores: set[int]) -> None:
+    for thread in Path(f"/proc/{mine.running[DEVICE].pid}/task").iterdir():
+        os.sched_setaffinity(int(thread.name), cores)
+        os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
+
+
 def case(folder: Path) -> None:
     mine = Mine(folder, 8)
     mine.settle()
     client, core = mine.client(DEVICE), random.choice(list(os.sched_getaffinity(0)))
-    for thread in Path(f"/proc/{mine.running[DEVICE].pid}/task").iterdir():
-        os.sched_setaffinity(int(thread.name), {core})
-        os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
+    confine(mine, {core})
     go: dict[str, str] = {}
     until(lambda: go.update(said(mine, DEVICE, "wait", "--within-us", LIMIT_US))
           or int(go["assured_ns"] or 0) >= ASSURED_NS, "an assurance")
@@ -37,6 +41,9 @@ def case(folder: Path) -> None:
             if not now.interval or now.interval.half_width_ns > LIMIT_US * 1000:
                 lapses.append(f"{now} after {after / 1e9:.1f} s")
             time.sleep(0.02)
-    assert said(mine, DEVICE, "status")["boot"] == go["boot"]
+    confine(mine, os.sched_getaffinity(0))
+    last: dict[str, str] = {}
+    until(lambda: last.update(said(mine, DEVICE, "status")) or "boot" in last, "the starved daemon's answer")
+    assert last["boot"] == go["boot"]
     require(not lapses, f"within an assurance of {LIMIT_US} us for {assured // 10**9} s, {len(lapses)} of {reads} "
                         f"answers were wider or had no time, first {lapses[:1]}")
