@@ -13,22 +13,33 @@ from clients import tries_in
 from copy_verdicts import ARCHIVED_WITHIN, BACK_WITHIN, CLEAR_WITHIN
 from history import Breach
 from host import edges_in
+from impostors import late_stamp
 from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
 from rows import SECOND, SURFACE, TICK, Told
-from seen import Event, Issue, Printed, Seen
+from seen import Event, Failure, Issue, Printed, Seen
 
 TRAILS_WITHIN = 60 * SECOND
 NOT_LOGGED = ("Refused", "Unreachable", "BadInput")
 
 
+def told_by(event: Event, issue: Issue) -> Told:
+    """A negative counter is of an instant before its start, so its `time` is no reading of that start's clock."""
+    (since, until), answer = event.captured or (event.asked, issue.at), issue.answer
+    return Told(event.device, since, until, answer._replace(boot=since) if answer.counter < 0 else answer)
+
+
 def the_time(seen: Seen) -> Iterator[Breach]:
-    stamped = [Told(event.device, *(event.captured or (event.asked, issue.at)), issue.answer)
-               for event, issue in seen.stamps()]
+    stamped = [told_by(*stamp) for stamp in seen.stamps()]
     yield from time_promises.breaches([row for row in (*seen.answers, *stamped) if row.answer.boot])
     for told, target, late in seen.wakeups:
         if (told.answer.time or 0) < target or told.answer.anchored and time_promises.misses_true_time(
                 told, (target + late[0], target + late[1])):
             yield Breach(5, "false_wakeup", f"for {target}, late by {late}: {told}")
+
+
+def met_a_new_era(seen: Seen, event: Event, failure: Failure) -> bool:
+    """The storm knows of that restart only once the device answers again, which on a busy host is much later."""
+    return "restarted for a new era" in failure.message and seen.under(["era"], [event.device], failure.at, seen.end)
 
 
 def service(seen: Seen) -> Iterator[Breach]:
@@ -39,12 +50,15 @@ def service(seen: Seen) -> Iterator[Breach]:
         for failure in event.failures:
             since = event.bracket()[0] - BACK_WITHIN
             if not (seen.under((*OUTAGES, "free"), [event.device], since, failure.at)
+                    or met_a_new_era(seen, event, failure)
                     or failure.kind == "InDoubt" and seen.under(KINDS, near, since, failure.at)):
-                yield Breach(7, "not_issued", str(event))
+                breach = Breach(7, "not_issued", str(event))
+                yield late_stamp(seen, event, failure.at, breach) if failure.kind == "InDoubt" else breach
         for issue in event.issues[:1]:
             if (issue.copies < 3 and event.asked > seen.zero + BACK_WITHIN
                     and not seen.under(KINDS, near, event.asked - BACK_WITHIN, issue.at)):
-                yield Breach(4, "few_copies", f"{issue.id} has {issue.copies}: {event}")
+                yield late_stamp(seen, event, issue.at + BACK_WITHIN,
+                                 Breach(4, "few_copies", f"{issue.id} has {issue.copies}: {event}"))
 
 
 def may_be_forgotten(seen: Seen, event: Event, issue: Issue) -> bool:
@@ -94,7 +108,7 @@ def readings_and_alarms(seen: Seen) -> Iterator[Breach]:
                 yield Breach(4, "falsely_delivered", f"{issue.id}: {event}")
         elif (issue.urgent and seen.plan.gateways and event.asked > seen.zero + seen.plan.storm_from_s * SECOND
               and not seen.under(KINDS, seen.plan.devices, event.asked - CLEAR_WITHIN - BACK_WITHIN, seen.end)):
-            yield Breach(7, "not_delivered", f"{issue.id}: {event}")
+            yield late_stamp(seen, event, issue.at + BACK_WITHIN, Breach(7, "not_delivered", f"{issue.id}: {event}"))
 
 
 def stream(seen: Seen) -> Iterator[Breach]:
