@@ -20,8 +20,8 @@ def case(folder: Path) -> None:
     mine.settle()
     first = grow_to(mine, 100_000)[0]
     uploaded(mine, "the last before the backup")
-    quiet_until = time.monotonic() + 260
     text("segments", "mend", kept)
+    quiet_until = time.monotonic() + 290  # The backup's last trail bears on up to 280 s after it.
     text("collect", archive, kept, "--keep-days", 0)
     must("cp", "-a", archive, backup)
     own_cache(auditor)
@@ -29,20 +29,18 @@ def case(folder: Path) -> None:
 
     own_cache(operator)
     time.sleep(max(0.0, quiet_until - time.monotonic()))
-    mine.settle()
-    began = int(time.time())
     stamps = [mine.stamp(device, f"accident {each}")[0] for device in range(6) for each in range(10)]
-    accident = {stamp.id for stamp in stamps}
-    span = ["--from", f"@{began - 2}", "--to", f"@{int(time.time()) + 2}"]
+    accident, times = {each.id for each in stamps}, [each.answer.time_ns or 0 for each in stamps]
+    span = ["--from", min(times) - 2 * 10**9, "--to", max(times) + 2 * 10**9]
     uploaded(mine, "after the accident")
+    mine.stop()  # A trail of the accident that came between the two readings would put it in a second segment.
     shutil.rmtree(archive)
     command("collect", archive, kept)
     text("collect", archive, backup, kept)
     text("segments", "retire", archive, shelf, "--keep-days", 0)
     text("segments", "attach", archive, shelf, *span)
-    assert set(states(archive)[1:]) == {"retired"}
-    code, listed, warning = timeline(archive, *span)
-    assert accident <= listed, (code, warning, span, [stamp for stamp in stamps if stamp.id not in listed])
+    assert set(states(archive)[1:]) == {"retired"}, (span, text("segments", "list", archive))
+    require(accident <= timeline(archive, *span)[1], "`attach` leaves out some of the accident")
 
     if CONTROL:
         shutil.rmtree(auditor)
