@@ -2,6 +2,7 @@
 // signers in good standing.
 #include <gmock/gmock.h>
 
+#include "common/base/text.h"
 #include "device/log/test_collector.h"
 
 namespace meshtime {
@@ -509,7 +510,7 @@ TEST(ArchiveDebt, TwoAlarmsThatAreOwedToDifferentSilentGatewaysRestBetweenTries)
   for (const DeviceId gateway : {0U, 4U}) {
     const Digest digest = sha256(bytes_of(std::to_string(gateway)));
     mesh.nodes[gateway].on_packet = [&lost, digest](Bytes& message) {
-      const bool has_it = !std::ranges::search(message, digest).empty();
+      const bool has_it = as_text(message).find(as_text(digest)) != std::string_view::npos;
       lost += has_it ? 1 : 0;
       return !has_it;
     };

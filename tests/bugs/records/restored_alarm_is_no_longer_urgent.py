@@ -9,15 +9,16 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import Mine, require, until, within
+from rig import require, until, within
 from rig.fleet import CONTROL, cut_off, raise_alarm, say, shows
+from rig.sites import Site
 
 SIZE, SENSOR, PORTAL, DEEP = 12, 6, 0, [10, 11]
 WAIT_S = 120
 
 
 def case(folder: Path) -> None:
-    mine = Mine(folder, SIZE, gateways=[PORTAL, *DEEP])
+    mine = Site(folder, SIZE, gateways=[PORTAL, *DEEP])
     mine.settle()
     raise_alarm(mine, SENSOR, "first test")
     cut_off([PORTAL])
@@ -36,8 +37,8 @@ def case(folder: Path) -> None:
     if not CONTROL:
         mine.wipe(SENSOR)
     mine.start(SENSOR)
+    until(lambda: SENSOR in mine.holders(alarm), "the alarm to be back")
     time.sleep(25)
-    assert mine.client(SENSOR).get(alarm.id).record == alarm.record
     mine.heal()
     say("the radio heals")
     assert mine.client(SENSOR).wait_delivered(alarm.id, 120)

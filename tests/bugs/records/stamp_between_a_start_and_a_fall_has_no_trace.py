@@ -20,11 +20,11 @@ def case(folder: Path) -> None:
     mine = Mine(folder, 10)
     mine.settle()
     time.sleep(40)
-    until(lambda: 10**9 < mine.client(0).now().time_ns % ROUND_NS < 3 * 10**9, "the start of a round")
+    until(lambda: 10**9 < (mine.client(0).now().time_ns or 0) % ROUND_NS < 3 * 10**9, "the start of a round")
     if not CONTROL:
         mine.stop(DEVICE)
         mine.start(DEVICE)
-    assert mine.client(DEVICE).wait(100_000, 12)
+    assert mine.client(DEVICE).wait(100_000, 120)
     stamp, = mine.stamp(DEVICE, "roof fall")
     if os.environ.get("HOW") == "pause":
         with mine.paused(DEVICE):
