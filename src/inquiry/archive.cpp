@@ -101,7 +101,7 @@ std::uint64_t count_in_sources(const fs::path& path) {
 }
 
 /// A backup has all that was listed when it last read this archive in full. Order matters, so those that are
-/// missing go where the damage is, if they are enough to fill it.
+/// missing go where the damage is, if they just fill it.
 void mend_sources(std::vector<Provenance>& all, const std::vector<Provenance>& taken, const fs::path& path) {
   const auto is_damaged = [](const Provenance& line) { return line.kind.empty(); };
   const auto is_a_backups_own = [name = fs::canonical(path).string()](const Provenance& line) {
@@ -118,10 +118,18 @@ void mend_sources(std::vector<Provenance>& all, const std::vector<Provenance>& t
     std::erase_if(missing,
                   [&](const Provenance& line) { return earlier.contains(line) || is_damaged(line); });
     std::size_t hole = 0;
-    std::size_t filled = first == all.begin() ? fmt::formatted_size("{}{}\n", kCountMark, UINT64_MAX) : 0;
-    for (const Provenance& line : std::span(first, end)) hole += line.name.size();
-    for (const Provenance& line : missing) filled += is_a_backups_own(line) ? 0 : to_line(line).size() + 1;
-    first = filled < hole ? end : all.insert(all.erase(first, end), missing.begin(), missing.end());
+    std::size_t filled = 0;
+    for (const Provenance& line : std::span(first, end)) hole += line.name.size() + 1;
+    for (const Provenance& line : missing) {
+      // The backup's own lines are no older than the reading that they precede.
+      const auto reading = std::find_if(std::find(from, backed_up, line), backed_up, is_a_backups_own);
+      filled += line.taken < reading->taken ? to_line(line).size() + 1 : 0;
+    }
+    const std::size_t slack =
+        first == all.begin() ? fmt::formatted_size("{}{}\n", kCountMark, UINT64_MAX) : 1;
+    first = filled > hole || filled + slack < hole
+                ? end
+                : all.insert(all.erase(first, end), missing.begin(), missing.end());
   }
 }
 

@@ -6,7 +6,7 @@ Found by an independent tester of the clients (a model).
 
 **Cause.** The far gateway learnt a key only by installing the updates up to it, and it must not install a reseat or an era.
 
-**Fix.** It keeps such updates aside, and hears the gateways that they name as guests. It exchanges alarms with a guest and serves it. It takes no health reports from one and does not count on its archive, as the devices on its side could check neither. A second signed channel in the host was weighed, and would have repeated the cable's defence against replays.
+**Fix.** It keeps such updates aside, and hears the gateways that they name as guests. It exchanges alarms with a guest and serves it. It takes no health reports from one and does not count on its archive, as the devices on its side could check neither. A second signed channel in the host was weighed, and would have repeated the cable's defence against replays. A tester of the fix (a model) found that a guest outlived its revocation: `revoked_guest_is_still_served.py`.
 
 **Cost.** A gateway on another branch of a forked roster is still unknown until the merge reaches it.
 

@@ -6,8 +6,8 @@ Found by the model that mended the audit of replaced gateways.
 
 **Cause.** Any reading got 30 s of slack, even at a gateway's end, where no later one makes up for it. And a note named a gateway, but not its unit.
 
-**Fix.** Only the gateway's own folder, read after its end, keeps the slack. Its claim has a mark that no copy shares. To remove the slack for all was tried before: it called whole archives incomplete, and cost one of 0.5 its root. So a gateway that ended under 0.5 keeps it too. A reading also names the date of its unit's key, and counts only until that unit was replaced. A replaced unit that has the update cannot restart, so that suspicion was wrong.
+**Fix.** Only the gateway's own folder, read after its end, keeps the slack. Its claim has a mark that no copy shares. To remove the slack for all was tried before: it called whole archives incomplete, and cost one of 0.5 its root. So a gateway that ended under 0.5 keeps it too. A reading also names the date of its unit's key, and counts only until that unit was replaced. A replaced unit that has the update cannot restart, so that suspicion was wrong. A tester of the fix (a model) found that an upgrade or a `chmod` spoilt the mark: `upgraded_gateways_own_archive_is_a_copy.py`.
 
-**Cost.** A mirror is incomplete for a retired gateway's last seconds until that gateway's archive is collected. The end is still the authority's date: see V902.
+**Cost.** A mirror is incomplete for a retired gateway's last seconds until that gateway's archive is collected. A whole copy counts as incomplete too, if the gateway stopped before its retirement. The end is still the authority's date: see V902.
 
 **Test.** `tests/bugs/fleet/copy_lacks_a_retired_gateways_end.py` and `cut_off_unit_stands_for_the_new.py`.

@@ -82,6 +82,7 @@ KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::opt
   archive_.save_own_files(roster);
   if (owner) claim(*owner, *roster);
   archive_.prepare_to_add(step_);
+  if (owner) claim(*owner, *roster);  // An upgrade has changed its mark.
   identity_ = FileMark::of(path / kMarkFile);
   std::vector<inquiry::Provenance> lines;
   if (owner) lines = inquiry::lines_of_donors(archive_, *owner);

@@ -64,8 +64,9 @@ std::vector<std::pair<DeviceId, PublicKey>> Introductions::guests(const Roster& 
   const Roster& known = newest(roster);
   for (DeviceId device = 0; &known != &roster && device < known.size(); ++device) {
     const RosterEntry entry = known.entry(device).value_or(RosterEntry{});
-    if (entry.gateway && !entry.revoked && !is_gateway_with(entry.key, device, roster))
-      found.emplace_back(device, entry.key);
+    if (entry.gateway && !roster.entry(device).value_or(RosterEntry{}).revoked &&
+        !is_gateway_with(entry.key, device, roster))
+      found.emplace_back(device, entry.revoked ? PublicKey{} : entry.key);
   }
   return found;
 }

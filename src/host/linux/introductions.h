@@ -22,7 +22,8 @@ class Introductions {
   /// Takes untrusted bytes, and returns the reply, which may be empty. Absent if they are of another kind.
   [[nodiscard]] std::optional<Bytes> take(const Address& from, ByteView bytes, const Roster& roster,
                                           const Install& install);
-  /// The gateways that those name, and `roster` does not know.
+  /// The gateways that those name, and `roster` does not know. One that they revoke has a key of zeros, which
+  /// is no key.
   [[nodiscard]] std::vector<std::pair<DeviceId, PublicKey>> guests(const Roster& roster) const;
 
  private:

@@ -1,5 +1,6 @@
 #include "inquiry/intake/readings.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
@@ -269,9 +270,11 @@ std::string claim_on(const std::filesystem::path& archive) {
 }
 
 std::string mark_of_original(const std::filesystem::path& archive) {
-  struct stat found {};
-  if (stat((archive / "format").c_str(), &found) != 0) return {};
-  return fmt::format("{} {} {}", found.st_ino, found.st_ctim.tv_sec, found.st_ctim.tv_nsec);
+  struct statx found {};
+  if (statx(AT_FDCWD, (archive / "format").c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &found) != 0)
+    return {};
+  const statx_timestamp made = (found.stx_mask & STATX_BTIME) != 0 ? found.stx_btime : found.stx_ctime;
+  return fmt::format("{} {} {}", found.stx_ino, made.tv_sec, made.tv_nsec);
 }
 
 bool was_replaced_since(const Roster& then, const Roster& now, DeviceId gateway) {
