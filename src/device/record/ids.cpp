@@ -7,14 +7,21 @@ namespace meshtime {
 namespace {
 
 template <class Number>
-bool take_field(std::string_view& text, Number& number, int base, bool last) {
+bool take_field(std::string_view& text, Number& number, unsigned base, bool last) {
   const std::size_t size = last ? text.size() : text.find('-');
   if (size == std::string_view::npos || (base == 16 && size != 16)) return false;
   const std::string_view field = text.substr(0, size);
   text.remove_prefix(last ? size : size + 1);
-  const auto parsed = parse_number<Number>(field, base);
-  number = parsed.value_or(0);
-  return parsed.has_value();
+  // `from_chars` would cost the firmware a kilobyte.
+  number = 0;
+  for (const char letter : field) {
+    const std::size_t place = std::string_view("0123456789abcdefABCDEF").find(letter);
+    const std::size_t digit = place < 16 ? place : place - 6;
+    if (digit >= base || __builtin_mul_overflow(number, base, &number) ||
+        __builtin_add_overflow(number, digit, &number))
+      return false;
+  }
+  return !field.empty();
 }
 
 }  // namespace
