@@ -28,8 +28,6 @@ add_library(sodium OBJECT ${files})
 # The link drops what the core never uses. It must not see into wiping, or into comparing in constant time.
 list(FILTER files EXCLUDE REGEX "/(utils|verify)\\.c$")
 set_source_files_properties(${files} PROPERTIES COMPILE_OPTIONS -flto)
-# These make it smaller.
-target_compile_options(sodium PRIVATE -fno-schedule-insns2 -fno-forward-propagate -fira-algorithm=priority)
 target_compile_definitions(sodium PRIVATE CONFIGURED NATIVE_LITTLE_ENDIAN HAVE_INLINE_ASM)
 target_include_directories(sodium SYSTEM PUBLIC
   ${sodium}/include ${sodium}/include/sodium ${PROJECT_BINARY_DIR}/include ${PROJECT_BINARY_DIR}/include/sodium)
