@@ -69,7 +69,7 @@ class Clients:
 
     @contextlib.contextmanager
     def at_work(self) -> Iterator[None]:
-        for loop in (self._steady_load, self._blasts, self._ask_whether_clear, self._follow_vehicles):
+        for loop in (self._steady_load, self._blasts, self._ask_the_dead, self._ask_whether_clear, self._follow_vehicles):
             self.spawn(loop)
         for device in self._plan.sound:
             self.spawn(partial(self._ask_the_time, device))
@@ -120,6 +120,15 @@ class Clients:
             for device in self._plan.around(self._draw.choice(self._plan.fixed), 6):
                 if device not in self._plan.liars:
                     self.spawn(partial(self._sense, device, self._draw.choice((1, 3, 10))))
+
+    def _ask_the_dead(self) -> None:
+        """A light load can miss every outage by chance, which would leave no failed try to judge."""
+        kills = [(fault.for_s, fault.at_s, device) for fault in self._plan.faults if fault.kind == "kill"
+                 for device in fault.devices if device not in self._plan.liars]
+        if kills:
+            for_s, at_s, device = max(kills)
+            self._site.sleep_until(at_s + for_s / 2)
+            self._sense(device, 1)
 
     def _occur(self, device: int) -> tuple[Event, meshtime.Event]:
         draw, moment, captured = self._draw, None, None
