@@ -8,7 +8,7 @@ from gateway_promises import REPORT_ROUND
 from history import Breach
 from impostors import is_beside_one, late_stamp
 from plan import KINDS
-from rows import SECOND
+from rows import SECOND, SURFACE
 from seen import Event, Issue, Seen, Stock
 
 BACK_WITHIN = 35 * SECOND
@@ -56,7 +56,8 @@ def falls(seen: Seen) -> Iterator[Breach]:
             if seen.called_clear.get(issue.id, fall.at) < fall.at:
                 yield Breach(4, "falsely_clear", about)
             elif is_due:
-                yield late_stamp(seen, event, issue.at + CLEAR_WITHIN, Breach(4, "not_clear", about))
+                breach, due = Breach(4, "not_clear", about), issue.at + CLEAR_WITHIN
+                yield late_stamp(seen, event, due, breach) if fall.at < due + CLEAR_WITHIN else breach
 
 
 def has_a_second_archive(seen: Seen, stock: Stock) -> bool:
@@ -92,6 +93,7 @@ def copies(seen: Seen) -> Iterator[Breach]:
             elif is_due:
                 if len(disks) + is_left_behind(seen, event, issue, stock) < 3:
                     is_slowed = (len(disks) + any(issue.id in ids for ids in stock.archives.values()) == 3
+                                 and set(seen.lost_with(issue.id, 0, stock.at)) - {SURFACE, *disks}
                                  and is_beside_one(seen, event.device, calm_from, stock.at))
                     yield Breach(4, "impostor_delays_a_copy" if is_slowed else "not_made_up", about)
                 if has_second:

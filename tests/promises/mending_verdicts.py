@@ -4,11 +4,12 @@ from collections import Counter
 from collections.abc import Iterator
 
 from history import Breach
-from rows import SYNCHRONIZED, Told
+from rows import SECOND, SYNCHRONIZED, Told
 from seen import Seen
 from service_promises import MENDED_WITHIN, TIGHT_WITHIN, half_width_us, percentile
 
 TIGHT_US = 200
+LONGEST_SPELL = 90 * SECOND
 
 
 def is_mended(seen: Seen, last: list[Told]) -> bool:
@@ -36,11 +37,22 @@ def shortfalls(seen: Seen, calm: list[Told], last: list[Told]) -> Iterator[Breac
 
 
 def are_vehicles_only_harried(seen: Seen) -> bool:
-    """An impostor costs vehicles their sources for a while, anywhere in the mine, but leaves most answers tight."""
-    since = seen.calm_from() + TIGHT_WITHIN // 2
-    widths = [half_width_us(row.answer.group_interval) for row in seen.answers
-              if row.since > since and row.device not in seen.plan.fixed]
-    return bool(seen.plan.impostors) and (percentile(widths, 0.5) or 0) <= TIGHT_US
+    """An impostor costs a vehicle its sources for a spell, anywhere in the mine, but leaves most answers tight."""
+    def is_tight(row: Told) -> bool:
+        return half_width_us(row.answer.group_interval) <= TIGHT_US
+
+    def longest_spell(own: list[Told]) -> int:
+        served = [row.since for row in own if is_tight(row) and row.answer.group in groups and is_mended(seen, [row])]
+        instants = sorted([since, *served, max((row.since for row in own), default=seen.end)])
+        return max(later - earlier for earlier, later in zip(instants, instants[1:]))
+
+    plan, since = seen.plan, seen.calm_from() + TIGHT_WITHIN // 2
+    rows = [row for row in (*seen.answers, *seen.last_answers) if row.since > since]
+    groups = {row.answer.group for row in rows if row.device in plan.fixed}
+    moving = [row for row in rows if row.device not in plan.fixed]
+    return bool(plan.impostors) and 2 * sum(map(is_tight, moving)) >= len(moving) and all(
+        longest_spell([row for row in moving if row.device == vehicle]) <= LONGEST_SPELL
+        for vehicle in plan.devices[plan.size:])
 
 
 def mending(seen: Seen) -> Iterator[Breach]:

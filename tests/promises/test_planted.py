@@ -301,7 +301,11 @@ class Planted(unittest.TestCase):
         seen.answers = [Told(vehicle, END, END, answer_at(END)._replace(group_interval=None))]
         seen.last_answers += seen.answers
         self.expect("not_tight", "not_mended")
-        seen.answers += [Told(vehicle, at, at, answer_at(at)) for at in (END - 2 * SECOND, END - SECOND)]
+        seen.answers += [Told(vehicle, at, at, answer_at(at)) for at in range(END - 9 * SECOND, END, SECOND)]
+        self.expect("not_tight", "not_mended")
+        seen.answers += [Told(vehicle, at, at, answer_at(at)._replace(group=8)) for at in range(0, END, 60 * SECOND)]
+        self.expect("not_tight", "not_mended")
+        seen.answers += [Told(vehicle, at, at, answer_at(at)) for at in range(0, END, 60 * SECOND)]
         self.expect("impostor_widens_a_vehicle")
         seen.answers.append(seen.answers[0]._replace(device=8))
         self.expect("impostor_widens_a_vehicle", "not_tight")
@@ -328,3 +332,14 @@ class Planted(unittest.TestCase):
             self.expect(kind)
         stock.archives["gateway0"].remove("a")
         self.expect("not_made_up")
+        stock.archives["gateway0"].add("a")
+        self.seen.destroyed, self.event.issues[0] = [], self.issue._replace(copies=2)
+        self.expect("not_made_up", "few_copies")
+
+    def test_an_impostor_explains_only_one_more_minute_of_exposure(self) -> None:
+        seen, vehicle = self.seen, self.seen.plan.size
+        seen.plan.vehicles, seen.plan.liars = 1, {2: Lie("twin", 0)}
+        self.event.device, seen.sightings = vehicle, [Sighting(FIRST, vehicle, 2)]
+        for age_s, kind in ((110, "impostor_delays_a_vehicle"), (130, "not_clear")):
+            seen.falls = [Fall(FIRST + age_s * SECOND, range(FALL), {"b"}, {"b"})]
+            self.expect(kind)

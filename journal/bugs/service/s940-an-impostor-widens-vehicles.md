@@ -39,6 +39,8 @@ A storm gives these breaches kinds of their own, and `promises_twists` expects o
 
 | kind | in place of | only if |
 | --- | --- | --- |
-| `impostor_widens_a_vehicle` | `not_tight`, `not_tight_mine_wide`, `not_mended` | the fixed devices pass, and most of the vehicles' answers are tight |
-| `impostor_delays_a_vehicle` | `not_issued` for a stamp in doubt, `few_copies`, `not_clear`, `not_delivered` | the issuer is a vehicle, and was then wide or in the liar's reach |
-| `impostor_delays_a_copy` | `not_made_up` | the issuer was in the liar's reach, and two disks and an archive have the record |
+| `impostor_widens_a_vehicle` | `not_tight`, `not_tight_mine_wide`, `not_mended` | the fixed devices pass, most of the vehicles' answers are tight, and none goes unserved for 90 s |
+| `impostor_delays_a_vehicle` | `not_issued` for a stamp in doubt, `few_copies`, `not_clear`, `not_delivered` | the issuer is a vehicle, and was then wide or in the liar's reach. A stamp must still be clear in two minutes |
+| `impostor_delays_a_copy` | `not_made_up` | the issuer was in the liar's reach, the copy was lost with a disk, and two disks and an archive have the record |
+
+An independent reader (a model) showed that the first form of these let a vehicle stay out for good, and had no limit on a stamp's age.
