@@ -69,7 +69,8 @@ class Clients:
 
     @contextlib.contextmanager
     def at_work(self) -> Iterator[None]:
-        for loop in (self._steady_load, self._blasts, self._ask_the_dead, self._ask_whether_clear, self._follow_vehicles):
+        for loop in (self._steady_load, self._blasts, self._ask_the_dead, self._ask_whether_clear,
+                     self._follow_vehicles):
             self.spawn(loop)
         for device in self._plan.sound:
             self.spawn(partial(self._ask_the_time, device))
