@@ -7,7 +7,7 @@ from rig import Mine, eventually, fill, until
 PAGE = 4096
 
 
-def case(folder: Path) -> None:
+def case(folder: Path, page: int | None = None) -> None:
     mine = Mine(folder, 4, reach=3, disks_mb={0: 8})
     mine.settle()
     until(lambda: mine.stamp(0, "warm-up")[0].copies == 3, "two holders")
@@ -18,7 +18,8 @@ def case(folder: Path) -> None:
     content, boot = store.read_bytes(), bytes.fromhex(first[0].id.split("-")[1])
     pages = {at: content[at:at + PAGE] for at in range(0, len(content), PAGE)}
     with store.open("r+b") as file:
-        file.seek(max(pages, key=lambda at: pages[at].count(boot) + pages[at].count(boot[::-1])))
+        busiest = max(pages, key=lambda at: pages[at].count(boot) + pages[at].count(boot[::-1]))
+        file.seek(busiest if page is None else page * PAGE)
         file.write(b"\xa5" * PAGE)
     fill(mine.devices[0])
     mine.start(0)
