@@ -10,7 +10,7 @@ Found by a developer (a model), as a limit of the rule for clear stamps.
 
 **Options.** One missed round would have a lossy mine ask all the time. A new edition for each partner that drops off the cable would be quicker, but does nothing without a cable, and would void every seal just when a fall's alarms go up. Neither was built.
 
-**Still open.** It counts for about 100 s. A gateway whose rounds a device does not hear is asked about only every six hours, or every ten minutes if the mine has just two.
+**Still open.** It counts for about 100 s. A gateway whose rounds a device does not hear is asked about only every six hours, or every ten minutes if the mine has just two. Far copies still wait ten minutes more (R925), as each short outage of a gateway would otherwise send every log down the tunnel.
 
 **Cost.** While one of two gateways is off for over 100 s, stamps with no far copy are reported as exposed. Each device asks twice about each of its logs, nine minutes sooner than it did.
 

@@ -475,6 +475,16 @@ TEST(ArchiveDebt, DISABLED_ADestroyedGatewayMakesNothingClearHalfAMinuteLater) {
   expect_a_gateway_to_be_missed_in(kClearWithin / 2, false);
 }
 
+TEST(ArchiveDebt, DISABLED_WhatASilentGatewayHadSoonGetsAFarCopy) {
+  LogMesh mesh(26, 1, {0, 25}, 3);
+  mesh.run(kClearWithin);
+  const StampResult issued = mesh.await(mesh.stamp(2));
+  mesh.run(kClearWithin);
+  destroy(mesh, 25);
+  mesh.run(4 * kClearWithin);
+  EXPECT_GE(mesh.holders_of(issued).back(), 20U) << "it has no far copy";
+}
+
 TEST(ArchiveDebt, AnAlarmCrossesACutCableThoughTheThirdGatewayComesLateInTheRoster) {
   for (const DeviceId last : {19U, 25U}) {
     LogMesh mesh(last + 1, 1, {0, 1, last}, 3);
