@@ -30,6 +30,40 @@ So the slowest stamps wait 11% longer in calm, and 9 to 40% longer in a blast, o
 | current at the 99th percentile, mA | 2.07, 1.68, 1.70 | 2.05, 1.73, 2.19 |
 | goals missed | 0, 0, 0 | 1, 2, 2 |
 
+## Recovery, simulated
+
+These are seconds until 99% are tight in the `district-*.toml` scenarios, on seeds 94521 to 94523. A limit of 130 s of the host's time cut some runs of the first seed short. The times after an accident and after the loss of the datum were not read out.
+
+| after | 0.5 | `e29bba8b` |
+| --- | --- | --- |
+| a first start | 53, 48, 53 | 53, 52, 53 |
+| the same with no feed | 107, 109, 115 | 107, 101, 98 |
+| a cut heals | 31, 39, 36 | 30, 26, 32 |
+| the same, until every device has a time too | 31, 39, 36 | 30, 28, 47 |
+| a blackout, until anchored too | 100, 122, 101 | 100, 101, 101 |
+| a blackout with no feed | 82, 82, 84 | 81, 81, 84 |
+
+Three runs of the new code broke a promise, and none of the old. That looked like a regression. All were stamps that got clear late: 1,052 in an accident, 14 in a heal and 8 in a blackout. In the accident 0.5 has 1,112 such stamps, which its checker did not count. The other two were not compared.
+
+## Clients and archives
+
+These are ranges from `bench/clients.py`, and processor seconds from `bench/archive_scale.py` with 30 rounds, which is about 0.7 million stamps.
+
+| | 0.5 | `9f554233` |
+| --- | --- | --- |
+| a stamp through C, ms | 3.2 to 4.6 | 3.5 to 4.3 |
+| a thousand through C, ms | 63 to 73 | 61 to 65 |
+| a stamp by the command, ms | 13 to 17 | 16 to 17 |
+| a thousand by the command, s | 0.5 to 1.2 | 1.1 |
+| first `collect` | 343 to 371 | 342 to 376 |
+| first `audit` | 264 to 284 | 268 to 276 |
+| `timeline` | 1.2 to 1.4 | 1.8 to 2.0 |
+| `bundle` | 3.6 to 4.1 | 4.4 to 5.0 |
+| a gateway's intake, entries a second | 7,400 to 7,900 | 7,200 to 8,000 |
+| closed segments, MB | 535 | 540 |
+
+Only `timeline` and `bundle` stand out of the noise, by about 0.7 s each. The cause was not traced.
+
 ## Clients and a tunnel, half-way through
 
 | | 0.5 | `0067f094` |
