@@ -158,6 +158,11 @@ class Follower {
       if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
       is_whole_ = false;
     }
+    // Nothing shows which entries of a damaged file were given, so their later arrivals count too.
+    const auto is_damaged = [](const auto& each) { return each->health().damaged; };
+    if (losses.empty() && std::ranges::any_of(archive_.snapshot()->segments, is_damaged) &&
+        told_.emplace("a damaged file").second)
+      warn("the archive has a damaged file, so events may come again. Pass over the ids that you have");
     if (std::exchange(has_new_sources_, false)) tell_of_sources();
     const std::uint64_t scars = mirror::scars_of(*archive_.snapshot());
     if (std::exchange(scars_, scars) != scars && position_ != Position{})

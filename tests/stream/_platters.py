@@ -21,8 +21,9 @@ def _events_under(folder: Path) -> set[str]:
     """What is retired, or may be at any moment, does not count. Nor do the files that it has replaced."""
     going = [each.stem for each in folder.glob("*.retired") if not each.with_suffix(".db").exists()]
     going += (folder / "released").read_text().split()[::4] if (folder / "released").exists() else []
+    ends = {"db": slice(13, 25), "open": slice(0, 12)}
     return {event for ending in ("db", "open") for file in folder.glob(f"0*.{ending}")
-            if not any(each[:12] <= file.name[:12] < each[13:25] for each in going)
+            if not any(each[:12] <= file.name[:12] < each[13:25] >= file.name[ends[ending]] for each in going)
             for event in _events_in(file.name, file.read_bytes())}
 
 

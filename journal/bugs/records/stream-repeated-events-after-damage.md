@@ -1,0 +1,13 @@
+# After a bad sector, the stream repeated events in silence
+
+Found by seed 10258 of the archive's drawn histories.
+
+**How it showed.** A fresh reader got 34 of 77 events twice, with no warning.
+
+**Cause.** They had arrived again while their segment was retired. It was attached, and rotted, and a damaged file is not trusted to have given anything.
+
+**Fix.** In part. `events` now says that events may come again, as it does after a mending. To give each once it would have to read the damaged file for every later arrival, which is L905.
+
+Seed 10334 showed R904. Seed 10250 lost nothing: the checker left out a merged file because its first part was retired, and now leaves out only files that lie wholly within what is.
+
+**Test.** `tests/bugs/archive/damaged_stream_repeats_events.py`.
