@@ -21,6 +21,16 @@ bool is_checked(Counter reading, std::optional<Counter> later, const MineRules& 
   return later && Wide{later->ns} - reading.ns > Pace(rules).silence;
 }
 
+/// A holder whose link has just met the fault tells no age, but still says when it had the entry.
+Nanos age_by(const Receipt& receipt, const Entry& entry) {
+  if (receipt.reading.age || entry.stamps.empty()) return receipt.reading.age.value_or(kMaxTime);
+  const Answer& first = entry.stamps[0].answer;
+  const auto& [stated, held] = std::tie(first.interval, receipt.interval);
+  if (!stated || !held || !in_range(stated) || !in_range(held) || receipt.era != first.era.number)
+    return kMaxTime;
+  return held->latest - stated->latest;
+}
+
 }  // namespace
 
 bool is_of_last_stamps(const Finding& finding) {
@@ -39,7 +49,7 @@ void LastStamps::take(const Entry& entry, const std::vector<Receipt>& receipts, 
   std::set<DeviceId> prompt;
   std::set<DeviceId> dating;
   for (const Receipt& receipt : receipts) {
-    const Nanos age = receipt.reading.age.value_or(kMaxTime);
+    const Nanos age = age_by(receipt, entry);
     if (age <= kLongestCopying) dating.insert(receipt.holder);
     if (age <= kPrompt) prompt.insert(receipt.holder);
   }
