@@ -323,6 +323,13 @@ TEST_F(Tampering, ALoneAccuserCastsDoubtIfNobodyElseWasWatching) {
   EXPECT_TRUE(is_in_doubt());
 }
 
+// The archive is the same as above, so both can pass only once an accusation carries its proof.
+TEST_F(Tampering, DISABLED_ALiarCastsNoDoubtThoughTheOtherJournalsAreLost) {
+  collect();
+  accuse(accident.cast.id_of(5), entries[20].stamps[0].answer.interval.value());
+  EXPECT_FALSE(is_in_doubt()) << "a sound stamp is in doubt";
+}
+
 TEST_F(Tampering, TwoKeysFromFarAwayDoNotRefuteAStampInAnArchive) {
   archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
   std::ranges::copy(lies_from_far_away(), std::back_inserter(receipts));

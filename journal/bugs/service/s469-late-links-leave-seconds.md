@@ -23,7 +23,7 @@ The case still failed now and then. The same steps on five simulated timekeepers
 | A voter that was told to stop had missed two rounds of votes, yet its next start allowed for a lease from the instant of its reboot | It saves the end of its pledges while it hands over | 1 of 600 |
 | The mine's first lease still had a margin when the links went late, and voters vouched only from an exact one | They vouch from any lease, widened by its margin | 0 of 600. The worst takes 155 s |
 
-A crash, unlike a stop, still leaves a whole lease to allow for, which takes up to about 260 s. If all but one voter reboot, nobody can vouch, and the margin closes at its usual rate.
+A crash, unlike a stop, still leaves a whole lease to allow for, which takes up to about 260 s. If all but one voter reboot, nobody can vouch, and the margin closes at its usual rate. That is open as S964.
 
 ## Cost
 

@@ -13,10 +13,22 @@ The device reads the same counter values in both, and its neighbours get the sam
 
 So the stamp's time rests on its counter's rating alone, from the last frame that it heard. The neighbours' receipts still bound it from above, and that bound is right.
 
-## What is left to do
+## Fix
 
-The inquiry could mark each stamp that no later frame bears out. That is every stamp of the last second or two before an accident, nearly all of them sound, so the mark must not withhold their order. It was not built.
+In part. The inquiry cautions a stamp as `unwitnessed` if three things hold: its start is known to have ended with no warning, nothing of that start is over 5.5 s later, and no holder had it within 20 ms. Lost time adds to every holder's delay, so a prompt receipt rules it out. Before, a stamp could be 20 s out with no caution.
+
+| option | outcome |
+| --- | --- |
+| Doubt for every stamp after the last trail | Built for V80, and undone: 85 of 538 sound stamps lost their order |
+| A caution where the device's disk is lost, too | Not built. The archive cannot tell it from a device that still runs |
+| The issuer finds that its receipts come from the future | Not built. It must save that before the power fails, and on a slow radio a receipt takes as long as a beacon |
+
+The time and order are still given, and are still false. That, smaller steps, and devices that a fall destroys stay open.
+
+## Cost
+
+On a slow radio, most devices' last stamps before a blackout have the caution. A seal is not passed over for lacking it, as those of 0.5 cannot be told from newer ones.
 
 ## Test
 
-Open: `suspects/step_before_a_blackout_is_proven.py`
+`suspects/step_before_a_blackout_is_proven.py` now passes whether or not the neighbours notice first. Open: `inquiry/step_before_a_fall_is_proven.py`, which is simulated, and so does not race.

@@ -10,4 +10,8 @@ Found by a reviewer of the inquiry (a model).
 
 **Cost.** Nearby stamps that are under about 200 us apart are `cannot tell` again, as in 0.4, and a program that wants the tight gap must read `with_trails_*`. That gap can still be forged, and says so.
 
+**Later.** The gap with trails now ignores a link between devices that the authority's survey puts apart, in both verifiers. That mends this case. It goes by the entry's own roster, so moving a device changes no past gap, and by the newest if that one lacks either device, as a forger could name an old one. Bundles of 0.5 are checked as before.
+
+Asking for a third device that names both ends would need no survey, but only takes one more forger, so it was not built. No rule can stop neighbours that rewrite their journals in turn: they can sign exactly what they would have logged with another offset between their counters. That, and mines with no survey, stay open.
+
 **Test.** `tests/bugs/inquiry/a_link_forged_at_both_ends.py`. `trails_forged_in_turn.py` and `test_pairs.py` hold the gap with trails to their old limits. `gap_with_trails_forged_at_both_ends.py` forges that gap.

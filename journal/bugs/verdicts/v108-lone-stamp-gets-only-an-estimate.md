@@ -14,6 +14,6 @@ That bound was then built: a stamp between two landmarks got all the true time f
 | other rows that are ordered against all above them | 1,146 | 722 |
 | rows in a span of 10 s | 7 | 79 |
 
-That is true, but it tells an inquiry less than the estimate does, and it gives nothing to a device that never comes back. It was undone. No narrower bound can be proved while nobody watches the counter.
+That is true, but it tells an inquiry less than the estimate does, and it gives nothing to a device that never comes back. It was undone. No narrower bound can be proved while nobody watches the counter: for any instant of the time alone, a step before it and the opposite step after it give the stamp its reading at that instant, and change no other byte in any log.
 
 Open. `tests/bugs/inquiry/lone_stamp_gets_only_an_estimate.py` shows it.

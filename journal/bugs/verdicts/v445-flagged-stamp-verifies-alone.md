@@ -8,4 +8,4 @@ Found by an independent tester of the manual's admissions (a model).
 
 **Fix.** None is possible from the record. Another exit code would refuse every sound record that has no receipts, which promise 4 says must verify. Open.
 
-**Test.** `tests/bugs/suspects/flagged_stamp_verifies_alone.py`. It used to race the neighbours' beacons, and now stamps behind the cut. Its receipts then refute it, where before they gave only a caution.
+**Test.** `tests/bugs/suspects/flagged_stamp_verifies_alone.py`. It used to race the neighbours' beacons, and now stamps behind the cut. Its receipts then refute it, where before they gave only a caution. It failed in ten runs of ten, side by side under load.

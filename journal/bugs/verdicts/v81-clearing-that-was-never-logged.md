@@ -17,6 +17,8 @@ So a flag with no clearing ends at the first such stamp, unless the accuser had 
 
 To be absent from the evidence's list of flagged neighbours would end more, but a device also forgets a faulty neighbour that goes out of reach.
 
+Nor can the inquiry redo the accuser's check from its trails. Those are 20 s apart. A counter that steps and steps back between them stays flagged, stamps false times, and leaves the same trails and the same lack of a clearing. So any rule that clears this archive clears that one.
+
 Open where no later stamp relies on the accused. Doubt is the safe side, and the finding says that one accuser is alone.
 
 ## Test

@@ -72,6 +72,13 @@ TEST(ClockHistory, BoundsHoldThroughAnyTwoChangesOfRateBetweenReadings) {
   }
 }
 
+// It gains 200 us in the first half of a second, and loses them in the other.
+TEST(ClockHistory, DISABLED_BoundsHoldThroughThreeChangesOfRateThatCancel) {
+  ClockHistory history({{}, 0, 0}, 500 * kPpm);
+  ASSERT_TRUE(history.add({{{kSecond}, {kSecond}}, kSecond, 0}, false));
+  EXPECT_TRUE(history.locate(kSecond / 2 + 200 * kMicrosecond).contains({kSecond / 2})) << "the bound misses";
+}
+
 TEST(ClockHistory, BoundsHoldWhenAnUndeclaredSlewIsReversed) {
   Random random(1);
   for (int i = 0; i < 20'000; ++i) {
