@@ -82,8 +82,7 @@ Nanos ChipCalendar::pause_by_any_chip(const HostReading& last, const MineRules& 
     if (leap <= kSecond) {
       gained_[chip.name] =
           std::max<Nanos>(leap - drift(host_.now - last.now, 2 * rules.ratings.offset_ppb), 0);
-    } else if ((relies_on_chips(rules) && has_date_leapt()) ||
-               is_off_date(chip.less_raw, leap, zone_of(past_date(was->less_raw)))) {
+    } else if (is_off_date(chip.less_raw, leap, zone_of(past_date(was->less_raw)))) {
       pause = pause == 0 ? leap : pause;
     }
   }
@@ -104,11 +103,11 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
   const bool own_is_sound = own != host_.chips.end() && fault_of(*own, now).empty();
   if (own_is_sound) {
     const Nanos leap = own->less_raw - set_by_ - less_raw_;
-    const bool on_date = !is_off_date(own->less_raw, leap, zone_);
-    if (leap > kSecond && relies_on_chips(rules) && (!on_date || has_date_leapt())) return kPaused;
-    if (std::abs(leap) > kSecond && on_date) {
+    if (std::abs(leap) > kSecond && !is_off_date(own->less_raw, leap, zone_)) {
       set_by_ += leap;
       zone_ = zone_of(past_date(own->less_raw));
+    } else if (leap > kSecond && relies_on_chips(rules)) {
+      return kPaused;
     }
     less_raw_ = own->less_raw - set_by_;
     lag_ = own->lag;
@@ -118,7 +117,7 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
     if (relies_on_chips(rules)) return kPaused;
     less_raw_ += pause;
   }
-  watch_date(last);
+  may_have_paused_ = false;
   keep_ties();
   // What it saves from then on is tied to whatever chips there are, and a new start would break its
   // forecasts.
@@ -139,19 +138,6 @@ std::optional<Nanos> ChipCalendar::chip_lead() const {
   return chip != host_.chips.end() ? std::optional(chip->less_raw) : std::nullopt;
 }
 
-// The date is read at once, and a chip only at its next tick.
-void ChipCalendar::watch_date(const HostReading& last) {
-  may_have_paused_ = false;
-  const Nanos lead = host_.date - host_.now.ns;
-  if (lead - (last.date - last.now.ns) > kSecond) date_leapt_ = host_.now;
-  const auto is_unread = [&](const ChipReading& chip) {
-    return fault_of(chip, host_.now).empty() && chip.ticked < date_leapt_;
-  };
-  if (std::ranges::any_of(host_.chips, is_unread)) return;
-  if (has_date_leapt()) ++edition_;
-  date_lead_ = lead;
-}
-
 Nanos ChipCalendar::leap_with_date(const ChipNote& then) const {
   if (then.run != run_ || !then.leads) return 0;
   const Nanos slack = kSecond + drift(host_.now.ns - (then.reading - then.leads->calendar), kTimelinePpb);
@@ -160,7 +146,7 @@ Nanos ChipCalendar::leap_with_date(const ChipNote& then) const {
     if (const auto was = then.ties.find(name); was != then.ties.end() && was->second != kUntied)
       leap = std::max(leap, less_raw_ + tie.earliest - then.leads->calendar - was->second.earliest);
   }
-  return std::min(leap, date_lead_ - then.leads->date) > slack ? leap : 0;
+  return std::min(leap, date_lead() - then.leads->date) > slack ? leap : 0;
 }
 
 ChipTies ChipCalendar::ties() const {

@@ -49,7 +49,7 @@ class ChipCalendar : public CalendarWitness {
 
   [[nodiscard]] Bytes note() const override {
     return encode(
-        ChipNote{run_, host_.now.ns + less_raw_, kept_ties_, kept_date_, {{less_raw_, date_lead_}}});
+        ChipNote{run_, host_.now.ns + less_raw_, kept_ties_, kept_date_, {{less_raw_, date_lead()}}});
   }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
@@ -63,11 +63,9 @@ class ChipCalendar : public CalendarWitness {
   /// Adds up what each has gained since that reading. 0 until that shows a pause.
   Nanos pause_by_any_chip(const HostReading& last, const MineRules& rules);
   [[nodiscard]] Nanos past_date(Nanos less_raw) const { return host_.now.ns + less_raw - host_.date; }
-  /// A chip that leaps with the date may have been set from it, or have run on through a pause after which
-  /// the date was put right.
-  [[nodiscard]] bool has_date_leapt() const { return host_.date - host_.now.ns - date_lead_ > kSecond; }
-  void watch_date(const HostReading& last);
-  /// How far the chips have leapt with the date since a note of this run. 0 if they have not.
+  [[nodiscard]] Nanos date_lead() const { return host_.date - host_.now.ns; }
+  /// How far the chips have leapt with the date since a note of this run, or 0. They may have been set from
+  /// it, or have run on through a pause after which it was put right.
   [[nodiscard]] Nanos leap_with_date(const ChipNote& then) const;
   /// Of the chips that are sound.
   [[nodiscard]] ChipTies ties() const;
@@ -80,11 +78,9 @@ class ChipCalendar : public CalendarWitness {
   ChipTies kept_ties_;
   std::optional<Interval<Nanos>> kept_date_;
   std::uint32_t edition_ = 0;
-  std::vector<std::uint64_t> awaited_;           ///< Chips without which the last blackout cannot be timed.
-  std::map<std::uint64_t, Nanos> gained_;        ///< By chip, beyond any drift, while it follows none.
-  Nanos date_lead_ = host_.date - host_.now.ns;  ///< As in `ChipNote::Leads`.
-  RawTime date_leapt_;
-  bool may_have_paused_ = false;  ///< By the last verdict, until the next reading.
+  std::vector<std::uint64_t> awaited_;     ///< Chips without which the last blackout cannot be timed.
+  std::map<std::uint64_t, Nanos> gained_;  ///< By chip, beyond any drift, while it follows none.
+  bool may_have_paused_ = false;           ///< By the last verdict, until the next reading.
   bool lost_count_ = false;
   bool had_time_ = false;
   std::optional<RawTime> ticked_;  ///< Of the chip that it follows. Absent if there is none.

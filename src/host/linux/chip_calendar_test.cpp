@@ -217,11 +217,11 @@ TEST(ChipCalendar, AChipThatWasSetAfterTheStartAddsUpShortPausesButNotItsDrift) 
   EXPECT_FALSE(lost_until_noticed(drift(5 * kSecond, 2 * kRules.ratings.offset_ppb)));
 }
 
-bool shows_a_pause(Nanos chip_leap, Nanos date_leap, Nanos date_first_by = 0) {
+bool shows_a_pause(Nanos chip_leap, Nanos date_leap) {
   const auto read = [&](Nanos at) {
     const ChipReading chip{7,           "",  true, true, kToday + (at < 20 * kSecond ? 0 : chip_leap),
                            RawTime{at}, kLag};
-    return HostReading{{at}, kToday + at + (at < 20 * kSecond - date_first_by ? 0 : date_leap), {chip}};
+    return HostReading{{at}, kToday + at + (at < 20 * kSecond ? 0 : date_leap), {chip}};
   };
   ChipCalendar calendar(kRules, 1, read(0), {});
   for (Nanos at = kSecond; at < 30 * kSecond; at += kSecond) {
@@ -230,9 +230,8 @@ bool shows_a_pause(Nanos chip_leap, Nanos date_leap, Nanos date_first_by = 0) {
   return false;
 }
 
-TEST(ChipCalendar, AChipThatLeapsWithTheDateShowsAPauseAndOneThatFollowsItDoesNot) {
-  EXPECT_TRUE(shows_a_pause(20 * kSecond, 20 * kSecond));
-  EXPECT_FALSE(shows_a_pause(20 * kSecond, 20 * kSecond, 2 * kSecond));
+TEST(ChipCalendar, ADateAndAChipThatAreSetTogetherEndNoStart) {
+  EXPECT_FALSE(shows_a_pause(600 * kSecond, 600 * kSecond));
 }
 
 TEST(ChipCalendar, DISABLED_APauseIsToldFromAChipThatIsSetOrLeaps) {

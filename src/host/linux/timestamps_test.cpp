@@ -72,11 +72,11 @@ TEST(ClockHistory, BoundsHoldThroughAnyTwoChangesOfRateBetweenReadings) {
   }
 }
 
-// It gains 200 us in the first half of a second, and loses them in the other.
+// It gains 2 ms in the first half of a second, and loses them in the other.
 TEST(ClockHistory, DISABLED_BoundsHoldThroughThreeChangesOfRateThatCancel) {
-  ClockHistory history({{}, 0, 0}, 500 * kPpm);
+  ClockHistory history({{}, 0, 0}, kKernelSlewPpb);
   ASSERT_TRUE(history.add({{{kSecond}, {kSecond}}, kSecond, 0}, false));
-  EXPECT_TRUE(history.locate(kSecond / 2 + 200 * kMicrosecond).contains({kSecond / 2})) << "the bound misses";
+  EXPECT_TRUE(history.locate(kSecond / 2 + 2 * kMillisecond).contains({kSecond / 2})) << "the bound misses";
 }
 
 TEST(ClockHistory, BoundsHoldWhenAnUndeclaredSlewIsReversed) {

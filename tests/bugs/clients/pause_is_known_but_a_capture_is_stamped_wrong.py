@@ -10,15 +10,22 @@ With HOW=early the same mine has chips and feeds, and the event is stamped as so
 
 import contextlib
 import os
+import subprocess
 import time
 from pathlib import Path
 
-from rig import NtpServer, require, run, until
+from rig import NtpServer, require, until
 from rig.hosts import CONTROL, Guests, command, fit_chip, half_width_us, say
 
 HOW = os.environ.get("HOW", "runs")
 SENSOR, PAUSE_S = 5, 10
-CAPTURE = "import meshtime, sys; at = meshtime.Client(sys.argv[1]).capture(); print(f'{at.boot:016x}:{at.counter_ns}')"
+# It is started beforehand, as the page lapses about a second after the pause.
+CAPTURE = """import meshtime, sys
+device = meshtime.Client(sys.argv[1])
+print(flush=True)
+sys.stdin.read()
+at = device.capture()
+print(f'{at.boot:016x}:{at.counter_ns}')"""
 
 
 def case(folder: Path) -> None:
@@ -32,6 +39,9 @@ def case(folder: Path) -> None:
             mine.feed(number, servers.enter_context(NtpServer()))
         mine.await_anchor() if anchors else mine.settle()
         time.sleep(20)
+        sensor = subprocess.Popen([*mine._inside(SENSOR), "python3", "-c", CAPTURE, mine.devices[SENSOR]],
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        assert sensor.stdout and sensor.stdout.readline()
         if HOW == "runs":
             mine.cut([SENSOR], range(SENSOR))
         else:
@@ -42,7 +52,7 @@ def case(folder: Path) -> None:
             lost = 0 if CONTROL else time.time_ns() - began
             mine.set_clocks(SENSOR, began, lost)
             before = mine.client(0).now().interval
-            capture = run(*mine._inside(SENSOR), "python3", "-c", CAPTURE, mine.devices[SENSOR]).stdout.strip()
+            capture = sensor.communicate()[0].strip()
         if HOW == "runs":
             time.sleep(4)
             mine.heal()

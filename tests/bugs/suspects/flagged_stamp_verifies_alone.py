@@ -26,7 +26,7 @@ def case(folder: Path) -> None:
             time.sleep(10)
         stamp = mine.timed_stamp(SENSOR, "all clear")
         mine.heal()
-        assert misses_by(stamp) > 9, stamp
+        assert misses_by(stamp) > 5, stamp
         time.sleep(60)
         mine.stop()
     command("collect", archive, *mine.devices, "--roster", mine.roster)

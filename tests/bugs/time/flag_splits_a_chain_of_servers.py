@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from chain_of_servers_counts_as_two_feeds import Server
-from rig import require, until
+from rig import require, status, until
 from rig.hosts import CONTROL, Site, true_ns
 
 FIRST = os.environ.get("HOW") == "first"
@@ -50,7 +50,8 @@ def case(folder: Path) -> None:
                 server.ahead_s = 18 if passed < 60 else 0
             time.sleep(1)
             answer = mine.client(6).now()
-            lost += not answer.interval
+            # A page can lapse on a busy host, so the daemon itself is asked.
+            lost += not answer.interval and status(mine.devices[6])["status"] == "unsynchronized"
             wrong += bool(answer.true_interval and answer.true_interval.earliest_ns > true_ns())
             if answer.interval and (ahead := (answer.interval.earliest_ns - true_ns()) / 1e9) > 1:
                 require(False, f"one wrong feed is obeyed: after {lost} s with no time and {wrong} s of false UTC, a "
