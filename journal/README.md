@@ -159,6 +159,7 @@ bugs. `scripts/documents.py` writes this index.
 - [A shared air between processes](lab/emulated-radio.md)
 - [Checking a start, a first rate and a loss](lab/checking-what-a-liar-chose.md)
 - [Checking from outside](lab/checking-from-outside.md)
+- [Did the fixes cost the air anything?](lab/the-air-after-the-fixes.md)
 - [Drawing a mine that has no coordinates](lab/drawing.md)
 - [Expected failures](lab/expected-failures.md)
 - [Expected failures that do not rest on a lucky seed](lab/no-lucky-seeds.md)
