@@ -25,7 +25,7 @@ struct ChipNote {
   /// The calendar's clock and the host's date, each less the raw clock. They are saved only with a `date`.
   struct Leads {
     Nanos calendar = 0;
-    Nanos date = 0;  ///< Leaving out a leap after which the chips have yet to be read.
+    Nanos date = 0;
   };
   std::optional<Leads> leads;
 };
