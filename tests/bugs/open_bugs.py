@@ -12,6 +12,7 @@ README = HERE.parents[1] / "README.md"
 TITLE = "## Known issues\n"
 OPENING = """
 These bugs are open, and the worst come first. Each one's name leads to a [test that shows it](tests/bugs/README.md).
+Those marked `sometimes` there are races or rare faults, which their tests may miss.
 """
 HEADINGS = {"R": "Stamps and alarms that can be lost", "TV": "Wrong times and verdicts",
             "H": "What a stranger or a liar can do", "LO": "Wrong or misleading answers to programs and operators",

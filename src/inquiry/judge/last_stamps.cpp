@@ -24,6 +24,7 @@ bool is_checked(Counter reading, std::optional<Counter> later, const MineRules& 
 /// A holder whose link has just met the fault tells no age, but still says when it had the entry.
 Nanos age_by(const Receipt& receipt, const Entry& entry) {
   if (receipt.reading.age || entry.stamps.empty()) return receipt.reading.age.value_or(kMaxTime);
+  if (receipt.version == 1) return kMaxTime;  // It names no era, and tells no age on any link.
   const Answer& first = entry.stamps[0].answer;
   const auto& [stated, held] = std::tie(first.interval, receipt.interval);
   if (!stated || !held || !in_range(stated) || !in_range(held) || receipt.era != first.era.number)
