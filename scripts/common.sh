@@ -35,12 +35,15 @@ install_packages() {
     apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}" >/dev/null
 }
 
+# Paths are made relative, so that checkouts in different folders share what they have compiled.
+compiler_cache="-DCMAKE_CXX_COMPILER_LAUNCHER=env;CCACHE_BASEDIR=$PWD;CCACHE_NOHASHDIR=1;ccache"
+
 # Prepares build/. One that is already set up keeps its settings.
 configure() {
   local options=()
   if [[ ! -f build/CMakeCache.txt ]]; then
     options=(-G Ninja -DCMAKE_BUILD_TYPE=Release)
-    if command -v ccache >/dev/null; then options+=(-DCMAKE_CXX_COMPILER_LAUNCHER=ccache); fi
+    if command -v ccache >/dev/null; then options+=("$compiler_cache"); fi
   fi
   cmake -S . -B build --log-level=WARNING "${options[@]}" >/dev/null
 }
