@@ -100,7 +100,8 @@ class TimeLines {
                  {seen.true_ns, seen.device,
                   fmt::format("{}, +-{:.1f} us, misses device {} ({}, at {:.3f} s) by {:.3f} us",
                               name(answer.status), in_micros(interval.width()) / 2, other->device,
-                              name(other->answer.status), index_.seconds(other->true_ns), in_micros(gap))});
+                              name(other->answer.status), index_.seconds(other->true_ns), in_micros(gap)),
+                  gap});
     };
     if (answer.interval) fit(eras_[answer.era], *answer.interval, kOverlap, kTimeLine);
     if (answer.group_interval)
@@ -109,7 +110,8 @@ class TimeLines {
       found_.add(stale.value_or(kTrueBounds),
                  {seen.true_ns, seen.device,
                   fmt::format("bounds on true time of +-{:.1f} us miss it by {:.3f} us",
-                              half_width_us(answer.true_interval), in_micros(by))});
+                              half_width_us(answer.true_interval), in_micros(by)),
+                  by});
     }
   }
 
@@ -131,7 +133,8 @@ void require_true_time(const Observation& seen, const Witnesses& anchored, const
   found.add(breach, {seen.true_ns, seen.device,
                      fmt::format("{}, misses true time by {:.3f} us while device {} says anchored",
                                  name(seen.answer.status), in_micros(by),
-                                 seen.answer.anchored ? seen.device : witness->second->device)});
+                                 seen.answer.anchored ? seen.device : witness->second->device),
+                     by});
 }
 
 /// A heal can come at any instant, so an anchored device binds its whole era, not only its own part.

@@ -35,6 +35,8 @@ Json broken_promises(const Analysis& analysis) {
                      {"kind", breach.name},
                      {"meaning", breach.meaning},
                      {"count", tally.count},
+                     {"worst_us", in_micros(tally.worst_ns)},
+                     {"devices", tally.devices},
                      {"first", first}});
   }
   return kinds;

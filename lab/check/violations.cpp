@@ -8,6 +8,8 @@ void Violations::add(const Breach& breach, Violation violation) {
   Tally& tally = tallies_[breach];
   ++tally.count;
   tally.last_ns = std::max(tally.last_ns, violation.true_ns);
+  tally.worst_ns = std::max(tally.worst_ns, violation.by_ns);
+  tally.devices.insert(violation.device);
   const auto place = std::partition_point(tally.first.begin(), tally.first.end(), [&](const Violation& kept) {
     return kept.true_ns <= violation.true_ns;
   });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -54,6 +55,7 @@ struct Violation {
   Nanos true_ns = 0;
   Device device = 0;
   std::string detail;
+  Nanos by_ns = 0;  ///< For an interval that misses.
 };
 
 class Violations {
@@ -63,6 +65,8 @@ class Violations {
   struct Tally {
     std::uint64_t count = 0;
     Nanos last_ns = 0;
+    Nanos worst_ns = 0;
+    std::set<Device> devices;
     std::vector<Violation> first;  ///< The earliest few, in order.
   };
 

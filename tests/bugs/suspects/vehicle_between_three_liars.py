@@ -8,7 +8,11 @@ import os
 from pathlib import Path
 
 from rig.hosts import CONTROL
-from rig.lab import require_right_answers
+from rig.lab import Known, require_right_answers
+
+VEHICLES = range(29, 37)
+T431 = Known({"overlap", "time_line", "group_overlap", "group_time_line", "anchored", "true_bounds", "false_flag"},
+             count=300, worst_us=20, devices=VEHICLES)
 
 
 def case(folder: Path) -> None:
@@ -21,4 +25,4 @@ mine = {{range_m = 149, vehicles = 8, vehicle_speed_m_s = 2}}
 anchor = {{where = "portal", devices = 3}}
 event = [{{at_s = 1, do = "kill", devices = [10]}},
          {{at_s = 40, do = "lie", how = "edge", devices = {[14, 20] if CONTROL else [14, 20, 26]}}}]
-""", speed=5)
+""", speed=5, known=T431)
