@@ -56,10 +56,6 @@ class Lines {
   std::size_t count_ = 0;
 };
 
-std::optional<MeshTime> leased_until(const Line& line) {
-  return line.grant ? std::max(line.exact_until, std::optional(line.grant->until)) : line.exact_until;
-}
-
 }  // namespace
 
 std::uint32_t all_seats(const Seats& seats) { return (1U << seats.voters.size()) - 1; }
@@ -80,7 +76,7 @@ Summary summarize(const Datum& datum, const Roster& roster) {
   Summary summary{.lines = lines.size(),
                   .knee = lines.highest(&Line::knee),
                   .exact_until = lines.highest(&Line::exact_until),
-                  .leased_until = lines.highest(leased_until),
+                  .leased_until = lines.highest(&Line::leased_until),
                   .pedigree = lines.highest(&Line::pedigree),
                   .seam = lines.highest(&Line::seam),
                   .on_truth = lines.highest(&Line::on_truth),

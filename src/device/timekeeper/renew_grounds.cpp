@@ -1,5 +1,6 @@
 #include "device/timekeeper/renew_grounds.h"
 
+#include "device/groups/lease/lease_of_three.h"
 #include "device/groups/passed_marks.h"
 
 namespace meshtime {
@@ -16,8 +17,8 @@ const Footing* earlier_footing(const Grounds& last, GroupId group) {
 
 // Lines arrive one by one, seconds before they matter. Taking them all at the knee gives neighbours the same
 // evidence, so that a record need not carry it to them.
-bool still_serves(const Datum& datum, const GroupView& view, const Situation& situation, Counter until) {
-  const Footing footing{std::shared_ptr<const Datum>(view.footing.datum, &datum), view.footing.bearing};
+bool still_serves(const Footing& footing, const GroupView& view, const Situation& situation, Counter until) {
+  const Datum& datum = *footing.datum;
   const MeshTime end = view.time() + (until - situation.now);
   for (std::size_t m = 0; m < datum.size(); ++m) {
     const auto& held = datum.lines[m];
@@ -27,12 +28,12 @@ bool still_serves(const Datum& datum, const GroupView& view, const Situation& si
 }
 
 Footing renewed(const Grounds& last, const GroupView& view, const Situation& situation) {
-  Footing footing = view.footing;
+  Footing footing{with_lease_of_three(view.footing.datum, situation.rules()), view.footing.bearing};
   const Footing* earlier = earlier_footing(last, footing.group());
   if (earlier == nullptr) return footing;
   const Counter next = situation.now + Pace(situation.rules()).period;
-  if (earlier->datum != footing.datum &&
-      still_serves(*earlier->datum, view, situation, next + 3 * kSecond / 2))
+  if (*earlier->datum == *footing.datum ||
+      still_serves({earlier->datum, footing.bearing}, view, situation, next + 3 * kSecond / 2))
     footing.datum = earlier->datum;
   if (earlier->bearing == footing.bearing || situation.now.ns - earlier->bearing->at > kOldestKeptBearing)
     return footing;

@@ -121,6 +121,9 @@ struct Line {
   Bytes later_fields;
 
   [[nodiscard]] MeshTime until() const { return knee + after; }
+  [[nodiscard]] std::optional<MeshTime> leased_until() const {
+    return grant ? std::max(exact_until, std::optional(grant->until)) : exact_until;
+  }
   [[nodiscard]] std::int64_t natural_ppb() const { return slope_ppb - correction_ppb; }
   friend bool operator==(const Line&, const Line&) = default;
 };

@@ -9,11 +9,9 @@ import os
 from pathlib import Path
 
 from rig.hosts import CONTROL
-from rig.lab import Known, require_right_answers
+from rig.lab import require_right_answers
 
 LIE = 'do = "lie", how = "found", scheme = "forge_a_lease"'
-# The checker names whichever of two devices that miss each other it comes to last.
-T430 = Known({"overlap", "time_line", "anchored"}, count=2000, worst_us=80, devices=range(100))
 
 
 def case(folder: Path) -> None:
@@ -30,4 +28,4 @@ event = [{{at_s = 150, do = "cut", where = "a@285"}},
          {{at_s = 150, do = "heat", tunnels = "tail", ppb_s = 50, for_s = 90}},
          {{at_s = 151, {LIE}, devices = [9]}},
          {"" if CONTROL else f"{{at_s = 171, {LIE}, devices = [10]}}"}]
-""", known=T430)
+""")
