@@ -85,12 +85,6 @@ std::optional<MeshTime> DurableState::floor(MeshTime latest, const Datum* follow
   return in_group || by_counter ? std::nullopt : past_forecasts(time_reached(), rules_);
 }
 
-std::optional<MeshTime> DurableState::floor_if_set_back(MeshTime at_start) const {
-  const auto& recall = wanted_.recall;
-  return recall && at_start + kSecond < recall->bounds.earliest ? floor(at_start, nullptr, compared_at_)
-                                                                : std::nullopt;
-}
-
 Nanos DurableState::ceiling_doubt() const {
   return wanted_.ceiling_is_rough ? kEarlierRecallGap + kEarlierWrite : 0;
 }

@@ -32,7 +32,6 @@ constexpr std::int64_t kWorthAHopSeconds = 2;
 
 struct Warnings {
   std::optional<MeshTime> at_start;  ///< The furthest that an earlier era's time can have been then.
-  std::optional<MeshTime> seconded;  ///< The same, by two words.
   EarlierEra to_pass;                ///< As of now.
   std::uint8_t hops = 0;             ///< From the device that knows that. 0 if there is none.
 };
@@ -46,8 +45,7 @@ Warnings warned_of(const Situation& situation) {
     const std::int64_t lost_s = (hops - 1) * (kMostCoverHops - 1) * kWorthAHopSeconds;
     const MeshTime time{(word.reached_s + lost_s) * kSecond + kMostAhead - since_start +
                         drift(since_start, 1000 * kPpm)};
-    if (time > all.seconded) all.seconded = time;
-    if (time > all.at_start) std::swap(all.seconded, all.at_start);
+    all.at_start = std::max(all.at_start, {time});
     if (word.runs_on) word.reached_s = std::min(word.reached_s + age / kSecond, kMaxSeconds);
     const bool says_more = word.reached_s - all.to_pass.reached_s > (hops - all.hops) * kWorthAHopSeconds;
     if (hops >= kMostCoverHops || !says_more) return;
@@ -116,7 +114,7 @@ std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Sav
 }
 
 std::optional<BeaconExtra> LastEra::passed_warning(const Situation& situation, const Saved& saved) const {
-  const auto [at_start, seconded, word, hops] = warned_of(situation);
+  const auto [at_start, word, hops] = warned_of(situation);
   const auto& view = situation.followed;
   const bool has_time = view && (view->leased() || saved.recall);
   if (hops == 0 || situation.roster->era().number == 0 ||
@@ -145,16 +143,13 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
   // A neighbour in another era may be about to bring a roster that this device once had.
   const bool others =
       std::ranges::any_of(situation.peers->all(), [&](const Peer& peer) { return peer.position.era != era; });
-  const Warnings warnings = warned_of(situation);
-  // In the first era, neighbours warn only of their own ceilings. A liar must not keep a new mine silent.
   if (era.number == 0 || saved.recall)
-    return std::max({past_forecasts(saved.ceiling, situation.rules()),
-                     others ? std::optional(at_start + kFurthestBehind) : std::nullopt,
-                     era.number == 0 ? warnings.seconded : std::nullopt});
+    return std::max(past_forecasts(saved.ceiling, situation.rules()),
+                    others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
   // With only one earlier era, two that saw its time carry on outvote a warning.
   const bool refuted = era.number == 1 && neighbours_carry_on(situation, Word::of_this_group);
   return std::max({on_disk(situation, saved), std::optional(at_start + kFurthestBehind),
-                   refuted ? std::nullopt : warnings.at_start});
+                   refuted ? std::nullopt : warned_of(situation).at_start});
 }
 
 }  // namespace meshtime

@@ -44,30 +44,62 @@ TEST(Restart, FeedsThatWereAheadAlikeAndAreMendedTurnNoTimeBack) {
   }
 }
 
-TEST(Restart, NorDoTheyOnADeviceThatLosesItsDisk) {
-  TestRoom room(6, 2, 1);
-  set_feeds(room, 100 * kSecond);
-  room.run(100 * kSecond);
-  const MeshTime given = room.answer(5).time.value();
-  set_feeds(room, 0);
-  room.nodes[5].disk.clear();
-  start_all(room);
-  EXPECT_GT(first_time(room, 250 * kSecond), given);
+/// The last time that a device gives within `span`.
+std::optional<MeshTime> last_time(TestRoom& room, Nanos span, DeviceId device) {
+  std::optional<MeshTime> last;
+  for (const Nanos end = room.now + span; room.now < end; room.run(100 * kMillisecond))
+    last = std::max(last, room.answer(device).time);
+  return last;
 }
 
-TEST(Restart, DISABLED_ANewEraTurnsNoTimeBackThoughTheOnlyDiskThatWorkedStaysOff) {
-  TestRoom room(7, 2, 3);
-  set_feeds(room, 100 * kSecond);
-  room.run(60 * kSecond);
-  for (DeviceId device = 0; device < 6; ++device) room.nodes[device].read_only = true;
-  room.run(200 * kSecond);
-  const MeshTime given = room.answer(5).time.value();
-  for (TestRoom::Node& node : room.nodes) node.read_only = false;
-  room.nodes[6].cut_off = true;
-  set_feeds(room, 0);
-  sign_an_era(room);
-  start_all(room);
-  EXPECT_GT(first_time(room, 130 * kSecond).value(), given) << "the time goes back";
+// A setback of less than the time since the last save looks like none.
+TEST(Restart, NorDoTheyOnADeviceThatLosesItsDisk) {
+  for (const Nanos ahead : {25 * kSecond, 100 * kSecond}) {
+    for (const Nanos ran : {100 * kSecond, 123 * kSecond}) {
+      TestRoom room(6, 2, 1);
+      set_feeds(room, ahead);
+      room.run(ran);
+      const MeshTime given = room.answer(5).time.value();
+      set_feeds(room, 0);
+      room.nodes[5].disk.clear();
+      start_all(room);
+      EXPECT_GT(first_time(room, 250 * kSecond), given) << ahead << " " << ran;
+    }
+  }
+}
+
+TEST(Restart, NorOnDevicesThatGaveTimesByDisksSomeHopsAway) {
+  for (const bool later_era : {false, true}) {
+    TestRoom room(11, 2, 1);
+    room.reach = 3;
+    if (later_era) sign_an_era(room);
+    set_feeds(room, 100 * kSecond);
+    start_all(room);
+    room.run(100 * kSecond);
+    for (DeviceId device = 7; device < room.nodes.size(); ++device) room.nodes[device].read_only = true;
+    room.run(150 * kSecond);
+    const MeshTime given = room.answer(10).time.value();
+    for (TestRoom::Node& node : room.nodes) node.read_only = false;
+    set_feeds(room, 0);
+    start_all(room);
+    EXPECT_GT(first_time(room, 200 * kSecond, 10), given) << later_era;
+  }
+}
+
+TEST(Restart, ANewEraTurnsNoTimeBackThoughTwoDisksThatWorkedStayOff) {
+  for (const DeviceId working : {1U, 2U, 3U}) {
+    TestRoom room(8, 2, 3);
+    set_feeds(room, 100 * kSecond);
+    room.run(60 * kSecond);
+    for (DeviceId device = 0; device < 8 - working; ++device) room.nodes[device].read_only = true;
+    const MeshTime given = last_time(room, 200 * kSecond, 4).value();
+    for (TestRoom::Node& node : room.nodes) node.read_only = false;
+    room.nodes[6].cut_off = room.nodes[7].cut_off = true;
+    set_feeds(room, 0);
+    sign_an_era(room);
+    start_all(room);
+    EXPECT_GT(first_time(room, 190 * kSecond, 4).value(), given) << working;
+  }
 }
 
 TEST(Restart, TimeComesBackWhenFeedsAreMendedInARestartThatTheCountersRanThrough) {
@@ -580,11 +612,14 @@ TEST(Restart, DISABLED_NorDoRebootsOfAllVotersButOne) {
   }
 }
 
-TEST(Restart, OneDiskThatWorksKeepsARoomInTime) {
-  TestRoom room(6, 0, 3);
-  room.run(100 * kSecond);
-  for (DeviceId device = 1; device < room.nodes.size(); ++device) room.nodes[device].read_only = true;
-  for (int second = 0; second < 100; ++second, room.run(kSecond)) ASSERT_TRUE(room.answer(5).time) << second;
+TEST(Restart, ThreeDisksThatWorkKeepARoomInTimeAndTwoASmallOne) {
+  for (const auto& [size, working] : {std::pair(9U, 3U), {5U, 2U}}) {
+    TestRoom room(size, 0, 3);
+    room.run(100 * kSecond);
+    for (DeviceId device = working; device < size; ++device) room.nodes[device].read_only = true;
+    for (int second = 0; second < 100; ++second, room.run(kSecond))
+      ASSERT_TRUE(room.answer(4).time) << size << " " << second;
+  }
 }
 
 TEST(Restart, ARosterThatWasNotSavedBringsNoEarlierEraBack) {

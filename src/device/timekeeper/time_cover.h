@@ -11,7 +11,7 @@ namespace meshtime {
 /// Devices that go by each other's word count up to this, a hop a round, before the last ceiling has passed.
 inline constexpr std::uint8_t kMostCoverHops = 4;
 
-/// A device gives only times that a start would wait for: by its own disk, or, once it has tried that, one
+/// A device gives only times that a start would wait for: by its own disk, or, once it has tried that, several
 /// nearby.
 class TimeCover {
  public:
@@ -35,7 +35,7 @@ class TimeCover {
 
  private:
   MineRules rules_;
-  std::uint8_t hops_ = 0;  ///< To the nearest disk that works.
+  std::uint8_t hops_ = 0;  ///< To enough disks that work.
   bool tried_ = false;     ///< Since its clock was set, its own disk has covered the time or has failed to.
   bool by_others_ = false;
   std::optional<MeshTime> others_ceiling_;  ///< The least that such a disk has saved.

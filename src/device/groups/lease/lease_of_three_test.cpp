@@ -11,8 +11,10 @@ namespace {
 constexpr MeshTime at(Nanos seconds) { return {seconds * kSecond}; }
 
 Footing footing_of(const std::array<std::optional<Line>, kMaxMembers>& lines) {
-  const Datum datum{1, {.members = {{0, 1}, {1, 1}, {2, 1}, {3, 1}}}, lines};
-  return {std::make_shared<const Datum>(datum), std::make_shared<const Bearing>()};
+  const auto datum = std::make_shared<Datum>();
+  datum->charter.members.resize(kMaxMembers);
+  datum->lines = lines;
+  return {datum, std::make_shared<const Bearing>()};
 }
 
 LeaseState believed(const Footing& footing, MeshTime time) {
