@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "common/base/error.h"
+#include "common/base/invariant.h"
 #include "common/utc/leap_list.h"
 #include "host/linux/linux_host.h"
 #include "log.h"
@@ -36,6 +37,7 @@ int run(int argc, char** argv) {
   // Neither a closed log nor a limit on file size should stop the clock.
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGXFSZ, SIG_IGN);
+  meshtime::outlive_broken_invariants();
   meshtime::read_leap_lists_in_background();
   meshtime::run_on_host(config);
   return 0;

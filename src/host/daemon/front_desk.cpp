@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/base/error.h"
+#include "common/base/invariant.h"
 #include "device/roster/signed_roster.h"
 #include "host/daemon/record_warnings.h"
 
@@ -193,6 +194,11 @@ ipc::Report FrontDesk::report() {
     report.warnings.emplace_back(
         "its feed is live, but no second anchor that agrees with it is within two hops, so nobody believes "
         "it");
+  }
+  if (const BrokenInvariants broken = broken_invariants(); broken.count > 0) {
+    report.warnings.push_back(
+        fmt::format("{} of the program's own checks failed, which is a bug to report. The last was that {}",
+                    broken.count, broken.last));
   }
   platform_.add_to(report);
   if (const Seats* seats = roster.seats(report.keeper.seating);
