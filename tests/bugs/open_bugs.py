@@ -29,7 +29,10 @@ class Bug:
     fails_with: str
     sometimes: bool = False
     breaks: Sequence[str] = ()
+    most: int | None = None
+    tries: int = 6
     rank: int = 2
+    impossible: bool = False
     also: Mapping[str, int] = field(default_factory=dict)
 
     def names(self, breach: str) -> bool:

@@ -6,13 +6,15 @@ import re
 import runpy
 import sys
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import open_bugs
 from rig import BUILD, Broken, Simulation, must, run
 
 HERE = Path(__file__).resolve().parent
+SEED_STEP = 100_003
+MENDED = "It passes, so remove from open/"
 
 
 def run_googletest(case: str) -> None:
@@ -71,7 +73,7 @@ def judge(case: str, failure: str | None, bugs: list[open_bugs.Bug]) -> str | No
         if failure is not None and not (beside and re.fullmatch(r"broken promises: [a-z_, ]+", failure)):
             return "It fails, but not as its open bug does" if named else "It fails"
         if mended := [bug.name for bug in named if not bug.sometimes]:
-            return f"It passes, so remove from open/: {', '.join(mended)}"
+            return f"{MENDED}: {', '.join(mended)}"
     unnamed = [kind for kind in breaches_in(failure or "") if not any(bug.names(kind) for bug in named + beside)]
     return f"It also breaks what no open bug names: {', '.join(unnamed)}" if unnamed else None
 
@@ -80,13 +82,16 @@ def excess(case: str, breaches: Sequence[tuple[str, int]], bugs: list[open_bugs.
     """Says so if the case shows an open bug more often than that allows."""
     for bug in bugs:
         shown = sum(count for kind, count in breaches if bug.names(kind))
-        if shown > bug.also.get(case, shown):
-            return f"It shows {bug.name} {shown} times, where {bug.also[case]} are allowed"
+        allowed = bug.most if case == bug.test else bug.also.get(case)
+        if allowed is not None and shown > allowed:
+            return f"It shows {bug.name} {shown} times, where {allowed} are allowed"
     return None
 
 
-def main(case: str) -> str | None:
+def outcome(case: str) -> str | None:
+    """How the case fails, if it does."""
     failure = None
+    Simulation.breaches = []
     try:
         run_case(case)
     except Broken as broken:
@@ -94,9 +99,20 @@ def main(case: str) -> str | None:
     if kinds := sorted({kind for kind, _ in Simulation.breaches}):
         failure = "\n".join(filter(None, (failure, f"broken promises: {', '.join(kinds)}")))
     print("It passes" if failure is None else f"The product is wrong: {failure}")
-    bugs = open_bugs.read()
-    return judge(case, failure, bugs) or excess(case, Simulation.breaches, bugs)
+    return failure
+
+
+def seek(case: str, bugs: list[open_bugs.Bug], attempt: Callable[[str], str | None] = outcome) -> str | None:
+    """Judges the case. Where a simulation misses its open bug, it tries other seeds until the bug shows."""
+    verdict = None
+    for number in range(max((bug.tries for bug in bugs if bug.test == case), default=1)):
+        Simulation.seed_shift = number * SEED_STEP
+        failure = attempt(case)
+        verdict = excess(case, Simulation.breaches, bugs) or judge(case, failure, bugs)
+        if not (Simulation.runs and verdict and verdict.startswith(MENDED)):
+            break
+    return verdict
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]))
+    sys.exit(seek(sys.argv[1], open_bugs.read()))

@@ -4,7 +4,9 @@ import dataclasses
 import unittest
 
 from open_bugs import Bug
-from run import excess, judge
+from rig import Simulation
+from rig.simulated import shifted
+from run import excess, judge, seek
 
 BUG = Bug("R0", "Stamps are lost.", "records/lost.py", r"\d+ stamps are lost")
 
@@ -42,6 +44,31 @@ class Judging(unittest.TestCase):
         late = dataclasses.replace(BUG, breaks=["not_clear", "stuck"], also={"time/other.py": 9})
         self.assertIsNone(excess("time/other.py", [("not_clear", 4), ("not_clear", 5)], [late]))
         self.assertIsNotNone(excess("time/other.py", [("not_clear", 4), ("not_clear", 5), ("stuck", 1)], [late]))
+
+    def test_its_own_case_may_show_a_bug_only_so_often(self) -> None:
+        late = dataclasses.replace(BUG, breaks=["not_clear"], most=9)
+        self.assertIsNone(excess(BUG.test, [("not_clear", 9)], [late]))
+        self.assertIsNotNone(excess(BUG.test, [("not_clear", 10)], [late]))
+
+    def test_a_simulation_that_misses_its_bug_tries_other_seeds(self) -> None:
+        def sought(*outcomes: str | None, runs: int = 1) -> tuple[bool, int]:
+            """Whether the case is accepted, and on how many different seeds it ran."""
+            shifts = []
+
+            def attempt(_: str) -> str | None:
+                shifts.append(Simulation.seed_shift)
+                return outcomes[len(shifts) - 1]
+
+            Simulation.runs = runs
+            return seek(BUG.test, [dataclasses.replace(BUG, tries=3)], attempt) is None, len(set(shifts))
+
+        self.assertEqual(sought(None, None, "3 stamps are lost"), (True, 3))
+        self.assertEqual(sought(None, None, None), (False, 3))
+        self.assertEqual(sought(None, "time ran backward", "3 stamps are lost"), (False, 2))
+        self.assertEqual(sought("time ran backward", "3 stamps are lost"), (False, 1))
+        self.assertEqual(sought(None, "3 stamps are lost", runs=0), (False, 1))
+        self.assertEqual(shifted(("--seed", 7, "--keep-disks"), 100), ["--seed", 107, "--keep-disks"])
+        self.assertEqual(shifted(("--keep-disks",), 100), ["--keep-disks", "--seed", 100])
 
     def test_a_race_may_pass_but_not_fail_in_another_way(self) -> None:
         race = dataclasses.replace(BUG, sometimes=True)

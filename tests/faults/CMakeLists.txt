@@ -1,9 +1,11 @@
 # The scenarios that once gave a wrong answer, lost a record or stopped the service.
 if(MESHTIME_TESTS)
-  foreach(part Liars Founders Crystals UnseenFaults Eras Records)
-    string(TOLOWER ${part} name)
-    add_test(NAME faults_${name}
-             COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_faults.py ${PROJECT_BINARY_DIR}/bin ${part})
-    set_tests_properties(faults_${name} PROPERTIES TIMEOUT 5000 COST 600 PROCESSORS 2)
+  set(script python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_faults.py)
+  execute_process(COMMAND ${script} --list OUTPUT_VARIABLE tests COMMAND_ERROR_IS_FATAL ANY)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS test_faults.py late_steps.py)
+  foreach(test IN LISTS tests)
+    string(REPLACE .test_ _ name ${test})
+    string(TOLOWER faults_${name} name)
+    add_test(NAME ${name} COMMAND ${script} ${PROJECT_BINARY_DIR}/bin ${test})
   endforeach()
 endif()

@@ -1,12 +1,17 @@
-"""Runs scenarios/faults, and asks for the right result of each. The first argument is the folder of programs."""
+"""Runs scenarios/faults, and asks for the right result of each. The first argument is the folder of programs.
+
+With `--list` in its place, it names the tests.
+"""
 
 import csv
+import functools
 import json
 import subprocess
 import sys
 import tempfile
 import tomllib
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +23,7 @@ TIGHT_US = 200
 REACH = 4  # Devices, each way along a tunnel.
 JUST_BEFORE_NS = 10**9  # A far copy takes longer.
 LONE_WITNESS = "unwitnessed: only one neighbour's receipt dates it to within 20 s"
+Test = Callable[..., None]
 
 
 def rows(file: Path) -> list[dict[str, str]]:
@@ -25,15 +31,31 @@ def rows(file: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(text))
 
 
+def each(*cases: object) -> Callable[[Test], Test]:
+    """Makes a test for each case, which is the test's argument, or a tuple of them. So they can run side by side."""
+    def mark(test: Test) -> Test:
+        setattr(test, "cases", [case if isinstance(case, tuple) else (case,) for case in cases])
+        return test
+    return mark
+
+
 class Case(unittest.TestCase):
+    def __init_subclass__(cls) -> None:
+        super().__init_subclass__()
+        for name, test in list(vars(cls).items()):
+            for case in getattr(test, "cases", ()):
+                setattr(cls, f"{name}_{case[0]}".replace("-", "_"), functools.partialmethod(test, *case))
+            if hasattr(test, "cases"):
+                delattr(cls, name)
+
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.out = self.folder / "out"
 
     def simulate(self, scenario: Path, *more: str) -> dict[str, Any]:
         """No promise may be broken. Gives report.json."""
-        done = subprocess.run([BIN / "meshtime-lab", "sim", scenario, "--out", self.out, "--quiet", *more],
-                              capture_output=True, text=True, check=False)
+        done = subprocess.run([BIN / "meshtime-lab", "sim", scenario, "--out", self.out, "--quiet", "--threads", "1",
+                               *more], capture_output=True, text=True, check=False)
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
         return dict(json.loads((self.out / "report.json").read_text()))
 
@@ -50,20 +72,17 @@ class Liars(Case):
         self.assertLessEqual(float(report["half_width_p99_us"]), TIGHT_US)
         return report
 
-    def test_none_stops_the_service_or_gets_a_sound_device_accused(self) -> None:
-        for name in ("twin", "wormhole-anchored", "hush", "refound", "split", "bend-anchored"):
-            with self.subTest(name):
-                self.serves(name, 500 if name.startswith(("twin", "wormhole")) else 750)
+    @each("twin", "wormhole-anchored", "hush", "refound", "split", "bend-anchored")
+    def test_none_stops_the_service_or_gets_a_sound_device_accused(self, name: str) -> None:
+        self.serves(name, 500 if name.startswith(("twin", "wormhole")) else 750)
 
-    def test_none_backdates_a_beacon(self) -> None:
-        for name in ("backdated-accusation", "backdated-interval"):
-            with self.subTest(name):
-                self.assertEqual(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
+    @each("backdated-accusation", "backdated-interval")
+    def test_none_backdates_a_beacon(self, name: str) -> None:
+        self.assertEqual(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
 
-    def test_two_do_not_mislead_a_vehicle_between_them(self) -> None:
-        for name, duration_s in (("vehicle-between-two-liars", 900), ("vehicle-false-lines", 600)):
-            with self.subTest(name):
-                self.serves(name, duration_s)
+    @each(("vehicle-between-two-liars", 900), ("vehicle-false-lines", 600))
+    def test_two_do_not_mislead_a_vehicle_between_them(self, name: str, duration_s: int) -> None:
+        self.serves(name, duration_s)
 
     def test_a_member_does_not_drain_the_mine_for_good_by_restating_its_line(self) -> None:
         """From 200 s after it began, against the same mine with a liar that shifts its times by nothing."""
@@ -73,10 +92,9 @@ class Liars(Case):
         calm.write_text((FAULTS / "chatter.toml").read_text().replace('"drain"', '"offset"'))
         self.assertLessEqual(drained, 1.05 * self.simulate(calm, *shorter)["current_p50_ma"])
 
-    def test_none_steers_the_rate(self) -> None:
-        for name, duration_s in (("drag", 750), ("nine-voters", 2400)):
-            with self.subTest(name):
-                self.assertLessEqual(abs(self.serves(name, duration_s)["drag_ppm"]), 1)
+    @each(("drag", 750), ("nine-voters", 2400))
+    def test_none_steers_the_rate(self, name: str, duration_s: int) -> None:
+        self.assertLessEqual(abs(self.serves(name, duration_s)["drag_ppm"]), 1)
 
 
 class Founders(Case):
@@ -86,10 +104,9 @@ class Founders(Case):
         self.assertEqual((float(last["groups"]), float(last["tight"])), (1, 1))
         return last
 
-    def test_none_chooses_the_time_at_which_the_mine_starts(self) -> None:
-        for name in ("founded-an-hour-ahead", "founded-years-ahead"):
-            with self.subTest(name):
-                self.assertLess(abs(float(self.last_round(name, 320)["offset_us"])), 1e6 if "hour" in name else 1e11)
+    @each("founded-an-hour-ahead", "founded-years-ahead")
+    def test_none_chooses_the_time_at_which_the_mine_starts(self, name: str) -> None:
+        self.assertLess(abs(float(self.last_round(name, 320)["offset_us"])), 1e6 if "hour" in name else 1e11)
 
     def test_none_keeps_a_thin_datum(self) -> None:
         self.assertLess(abs(float(self.last_round("datum-of-two-rate", 400)["rate_ppm"])), 20)
@@ -102,11 +119,10 @@ class Crystals(Case):
         last = rows(self.out / "timeline.csv")[-1]
         self.assertEqual((float(last["groups"]), float(last["synchronized"])), (1, 1))
 
-    def test_members_of_the_live_datum_fail_in_turn(self) -> None:
-        for name in ("stale-datum-two", "stale-ring"):
-            with self.subTest(name):
-                self.assertGreater(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
-                self.one_group_at_the_end()
+    @each("stale-datum-two", "stale-ring")
+    def test_members_of_the_live_datum_fail_in_turn(self, name: str) -> None:
+        self.assertGreater(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
+        self.one_group_at_the_end()
 
     def test_members_of_a_datum_that_is_cut_off_fail_in_turn(self) -> None:
         """A first run finds the datum. The second cuts it off with a minority, and breaks three of its clocks."""
@@ -140,18 +156,16 @@ class Crystals(Case):
 
 
 class UnseenFaults(Case):
-    def test_one_that_no_link_contradicts_is_outlived_in_a_minute(self) -> None:
-        for name in ("step-in-a-baseline", "step-in-holdover", "step-on-wide-links", "step-seen-late",
-                     "step-under-a-forecast", "slight-fault-at-a-cut"):
-            with self.subTest(name):
-                self.assertEqual(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
+    @each("step-in-a-baseline", "step-in-holdover", "step-on-wide-links", "step-seen-late",
+          "step-under-a-forecast", "slight-fault-at-a-cut")
+    def test_one_that_no_link_contradicts_is_outlived_in_a_minute(self, name: str) -> None:
+        self.assertEqual(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
 
-    def test_so_is_a_step_of_any_size_while_frames_are_late(self) -> None:
+    @each(*late_steps.SEEDS)
+    def test_so_is_a_step_of_any_size_while_frames_are_late(self, seed: int) -> None:
         scenario = self.folder / "step.toml"
-        for seed in late_steps.SEEDS:
-            with self.subTest(seed):
-                scenario.write_text(late_steps.draw(seed))
-                self.simulate(scenario)
+        scenario.write_text(late_steps.draw(seed))
+        self.simulate(scenario)
 
 
 class Eras(Case):
@@ -161,13 +175,12 @@ class Eras(Case):
             last = {row["device"]: row for row in rows(self.out / "answers.csv")}
             self.assertEqual((last["12"]["status"], last["13"]["time_ns"]), ("synchronized", ""))
 
-    def test_time_runs_backward_only_where_the_disk_and_all_who_knew_are_lost(self) -> None:
-        for name in ("disk-older-than-its-era", "empty-disk-no-era-ahead"):
-            with self.subTest(name):
-                self.simulate(FAULTS / f"{name}.toml")
-                eras = [row["era"] for row in rows(self.out / "answers.csv")
-                        if row["device"] == "13" and row["time_ns"]]
-                self.assertEqual((max(eras), eras[-1]), ("1", "0"))
+    @each("disk-older-than-its-era", "empty-disk-no-era-ahead")
+    def test_time_runs_backward_only_where_the_disk_and_all_who_knew_are_lost(self, name: str) -> None:
+        self.simulate(FAULTS / f"{name}.toml")
+        eras = [row["era"] for row in rows(self.out / "answers.csv")
+                if row["device"] == "13" and row["time_ns"]]
+        self.assertEqual((max(eras), eras[-1]), ("1", "0"))
 
     def test_a_device_waits_for_the_time_of_an_older_era_that_was_further_ahead(self) -> None:
         self.simulate(FAULTS / "eras-on-both-sides.toml")
@@ -183,15 +196,13 @@ class Records(Case):
         report = self.simulate(FAULTS / "one-copy.toml")
         self.assertEqual((report["stamps_asked"], report["stamps_not_recovered"]), (200, 0))
 
-    def test_an_inquiry_states_no_wrong_time_without_a_caution(self) -> None:
-        for name in ("just-before-a-flag", "unanchored-inquiry"):
-            with self.subTest(name):
-                self.out = self.folder / name
-                start_ns = int(self.simulate(FAULTS / f"{name}.toml", "--keep-disks")["start_ns"])
-                self.falls_ns = [start_ns + round(event["at_s"] * 1e9)
-                                 for event in tomllib.loads((FAULTS / f"{name}.toml").read_text())["event"]
-                                 if event["do"] == "kill" and "for_s" not in event]
-                self.compare_with_truth(self.inquire(self.out / "devices"))
+    @each("just-before-a-flag", "unanchored-inquiry")
+    def test_an_inquiry_states_no_wrong_time_without_a_caution(self, name: str) -> None:
+        start_ns = int(self.simulate(FAULTS / f"{name}.toml", "--keep-disks")["start_ns"])
+        self.falls_ns = [start_ns + round(event["at_s"] * 1e9)
+                         for event in tomllib.loads((FAULTS / f"{name}.toml").read_text())["event"]
+                         if event["do"] == "kill" and "for_s" not in event]
+        self.compare_with_truth(self.inquire(self.out / "devices"))
 
     def inquire(self, disks: Path) -> dict[str, dict[str, str]]:
         """The timeline of these disks, by id."""
@@ -229,4 +240,8 @@ class Records(Case):
 
 
 if __name__ == "__main__":
-    unittest.main()
+    if BIN.name == "--list":
+        print(*(f"{part.__name__}.{name}" for part in Case.__subclasses__()
+                for name in unittest.defaultTestLoader.getTestCaseNames(part)), sep=";", end="")
+    else:
+        unittest.main()

@@ -21,11 +21,22 @@ OF_SERVICE = {"no_time", "no_service", "slow_hand_over"}
 # These fail a case only once it has ended, so that they hide none of its other checks.
 OF_LATENESS = {"not_clear", "stuck"}
 COMPARISONS = {"<=": operator.le, ">=": operator.ge}
+# A simulation gives the same result however long it takes, and real daemons beside it do not.
+WHEN_IDLE = ("chrt", "--idle", 0)
 
 
 def rows(file: Path) -> list[dict[str, str]]:
     with open(file, newline="") as table:
         return list(csv.DictReader(table))
+
+
+def shifted(words: Sequence[object], shift: int) -> list[object]:
+    """The same options, with a seed that is so much greater."""
+    if not shift:
+        return list(words)
+    at = words.index("--seed") if "--seed" in words else len(words)
+    seed = int(str(words[at + 1])) if at < len(words) else 0
+    return [*words[:at], "--seed", seed + shift, *words[at + 2:]]
 
 
 class Simulation:
@@ -35,11 +46,14 @@ class Simulation:
     """
 
     breaches: ClassVar[list[tuple[str, int]]] = []  # Each kind with its count, from all the case's runs.
+    runs: ClassVar[int] = 0
+    seed_shift: ClassVar[int] = 0  # Set while an open bug that did not show is sought on other seeds.
 
     def __init__(self, scenario: Path, out: Path, *more: object, may_break: Collection[str] = ()) -> None:
         self.scenario, self.out = scenario, out
-        done = run(BUILD / "bin/meshtime-lab", "sim", scenario, "--out", out, "--quiet", "--threads", 1, *more,
-                   timeout_s=None)
+        Simulation.runs += 1
+        done = run(*WHEN_IDLE, BUILD / "bin/meshtime-lab", "sim", scenario, "--out", out, "--quiet", "--threads", 1,
+                   *shifted(more, Simulation.seed_shift), timeout_s=None)
         assert done.returncode in (0, 1), done.stdout + done.stderr
         self._said = done.stdout
         self.report: dict[str, Any] = json.loads((out / "report.json").read_text())
