@@ -58,6 +58,17 @@ void print_cautions(const client::Tightness& demand, const KeeperReport& report)
   print_row("Slew", describe_slew(report));
 }
 
+/// What the daemon has not published for its clients is not assured.
+KeeperReport with_assurance(client::Client& device, const client::Tightness& demand, KeeperReport report) {
+  try {
+    if (const Nanos assured = assured_for(demand, report); assured > 0)
+      device.assure(report.answer.counter + assured);
+  } catch (const std::runtime_error&) {
+    report.forecast.clear();
+  }
+  return report;
+}
+
 /// The last answer, and for a GO the report that it is part of, so that the two are about one instant.
 std::pair<Answer, std::optional<KeeperReport>> await_go(client::Client& device,
                                                         const client::Tightness& demand, HostTime deadline) {
@@ -67,7 +78,7 @@ std::pair<Answer, std::optional<KeeperReport>> await_go(client::Client& device,
     try {
       const KeeperReport report = device.report().keeper;
       answer = report.answer;
-      if (demand.met_by(answer)) return {answer, report};
+      if (demand.met_by(answer)) return {answer, with_assurance(device, demand, report)};
     } catch (const ipc::Unreachable&) {
       // The page outlives its daemon by a moment, but nobody should fire on it.
       answer = {.reason = Reason::daemon_silent};

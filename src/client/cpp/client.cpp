@@ -113,6 +113,8 @@ std::vector<Answer> Client::answers_at(std::span<const ipc::Captured> readings, 
 
 ipc::Report Client::report() { return ask<ipc::Report>(ipc::AskReport{}, kPatience); }
 
+void Client::assure(Counter until) { ask<Answer>(ipc::Assure{until}, kPatience); }
+
 Outcome Client::get(const std::string& id, Nanos timeout) {
   return outcome_of(ask<ipc::Stamped>(ipc::Get{id}, timeout));
 }

@@ -41,6 +41,8 @@ class Client {
   /// The answer for each past reading, in order.
   std::vector<Answer> answers_at(std::span<const ipc::Captured> readings, Nanos timeout);
   ipc::Report report();
+  /// See `ipc::Assure`.
+  void assure(Counter until);
   Outcome get(const std::string& id, Nanos timeout);
   /// True once a gateway has said that its archive has this device's stamp; false at the timeout. It waits
   /// through restarts. Throws std::runtime_error if the device issued no such stamp.

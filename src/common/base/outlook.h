@@ -1,6 +1,7 @@
 // A device's answers for the near future as plain data, for readers that cannot ask it.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
@@ -44,7 +45,19 @@ struct Outlook {
   Status status = Status::unsynchronized;
   Reason reason = Reason::starting;
   bool anchored = false;
+  std::uint32_t assured_ms = 0;  ///< For so long after the base, its clock may be read with later outlooks.
   EraId era;
+
+  /// Bounds that were assured for a later stretch, with this one's clock, which runs on until the next.
+  [[nodiscard]] Outlook continued_by(Outlook later) const {
+    later.time_after = time_after;
+    later.time_before = {time_before.at(later.base - base), time_before.gain};
+    later.turn = base + turn - later.base;
+    later.anchored = false;
+    later.status = std::min({later.status, status, Status::holdover});
+    later.reason = Reason::daemon_silent;
+    return later;
+  }
 
   /// The answer at a reading no earlier than `base`.
   [[nodiscard]] Answer at(Counter counter) const {

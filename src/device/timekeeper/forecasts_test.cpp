@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "device/bounds/test_group.h"
+#include "device/timekeeper/test_room.h"
 
 namespace meshtime {
 namespace {
@@ -113,6 +114,32 @@ TEST_F(Forecasting, AForecastBindsForAMinuteAndNotAfterAFaultInTheClock) {
   give(surveyed(50 * kMicrosecond));
   forecasts.clear();
   EXPECT_TRUE(takes(surveyed(100 * kMillisecond)));
+}
+
+// The device is held up at some instant of the assurance, and clients go on with the last outlook.
+TEST(Assurance, OutlooksKeepItThoughTheDeviceIsNotCalledAgain) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    TestRoom room(6, 2, seed);
+    room.jitter = static_cast<Nanos>(seed % 3) * 50 * kMicrosecond;
+    room.run(80 * kSecond + room.random.below(20 * kSecond));
+    Timekeeper& keeper = *room.nodes[5].keeper;
+    const Counter asked = room.counter(5);
+    const Forecast figure = keeper.report(asked).forecast.at(5);
+    const std::vector<Outlook> assured = keeper.assure(asked + figure.after, asked);
+    room.run(room.random.below(20 * kSecond));
+    const Outlook last = keeper.outlook(room.counter(5));
+    ASSERT_GE(last.base + last.assured_ms * kMillisecond, asked + figure.after);
+    room.nodes[5].paused = true;
+    for (; room.counter(5) <= asked + figure.after; room.run(kSecond / 4)) {
+      const Counter now = room.counter(5);
+      const Outlook& stage = assured.at(static_cast<std::size_t>((now - asked) / last.horizon));
+      const Answer read = (now - last.base > last.horizon ? last.continued_by(stage) : last).at(now);
+      ASSERT_LE(read.interval.value().half_width(), figure.half_width.value()) << seed;
+      ASSERT_LE(read.group_interval.value().half_width(), figure.group_half_width.value()) << seed;
+      ASSERT_TRUE(read.interval->contains({TestRoom::kEpoch + room.now})) << seed;
+      ASSERT_EQ(read.time, keeper.answer(now).time) << seed;
+    }
+  }
 }
 
 }  // namespace

@@ -285,6 +285,10 @@ class Daemon final : public Port {
     for (ArchiveBatch& batch : std::exchange(output.archive, {})) platform_.archive(std::move(batch));
     for (const CableMessage& message : std::exchange(output.cable, {})) platform_.send_cable(message);
     submit_to_disk();
+    if (const auto assured = desk_.take_assured(); page_ && !assured.empty()) {
+      page_->assure(assured);
+      outlook_changed_ = true;
+    }
     if (page_ && std::exchange(outlook_changed_, false)) publish(*page_);
     for (StampResult& result : std::exchange(output.stamps, {})) desk_.finish(std::move(result));
     for (Accusation& accusation : std::exchange(output.accusations, {})) note_flag(std::move(accusation));

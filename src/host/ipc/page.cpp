@@ -10,8 +10,10 @@
 #include <cstring>
 #include <mutex>
 
+#include "common/base/error.h"
 #include "common/base/random.h"
 #include "host/os/descriptor.h"
+#include "host/os/files.h"
 #include "host/os/folder.h"
 
 namespace meshtime::ipc {
@@ -40,6 +42,8 @@ std::filesystem::path spare_page(const std::filesystem::path& link) {
   std::filesystem::path spare = spare_socket(link.parent_path());
   return spare.empty() ? spare : spare += "-page";
 }
+
+std::filesystem::path assured_file(std::filesystem::path page) { return page += "-assured"; }
 
 /// A page of any version can be retired, but only one of this size can be mapped.
 bool has_size_for(const struct stat& file, int access) {
@@ -83,7 +87,9 @@ void retire(const std::filesystem::path& link) {
                    target.starts_with(std::string(kMemoryPrefix) + std::to_string(folder.st_ino) + "-");
   const auto wipe = [](const Descriptor& file, const std::filesystem::path& name) {
     const std::uint64_t none = 0;
-    if (file && pwrite(file.get(), &none, sizeof none, 0) > 0) unlink(name.c_str());
+    if (!file || pwrite(file.get(), &none, sizeof none, 0) <= 0) return;
+    unlink(assured_file(name).c_str());
+    unlink(name.c_str());
   };
   if (own) wipe(open_page(link, O_RDWR), target);
   wipe(open_spare_page(link, O_RDWR), spare_page(link));
@@ -108,6 +114,22 @@ class PageReader::Impl {
     if (!(reopen() ? read_mapped(snapshot, now) : usable)) return false;
     // Its daemon may have been followed by one whose page is out of reach.
     return !unlinked_ || now - snapshot.outlook.base <= snapshot.outlook.refuse_after;
+  }
+
+  /// For a reading past the horizon, so it may take system calls.
+  void continue_as_assured(Outlook& outlook, Counter now) const {
+    std::error_code unlinked;
+    std::filesystem::path page = std::filesystem::read_symlink(link_, unlinked);
+    if (unlinked) page = spare_page(link_);
+    const Descriptor file(open(assured_file(page).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
+    struct stat of_file {};
+    if (!file || fstat(file.get(), &of_file) != 0 || of_file.st_uid != owner_) return;
+    Outlook later;
+    const auto load = [&](Nanos place) {
+      return pread(file.get(), &later, sizeof later, place * Nanos{sizeof later}) == sizeof later &&
+             later.boot == outlook.boot && later.base <= now && later.horizon > 0;
+    };
+    if (load(0) && load((now - later.base) / later.horizon)) outlook = outlook.continued_by(later);
   }
 
  private:
@@ -139,8 +161,10 @@ class PageReader::Impl {
       Descriptor file = open_page(link_, O_RDONLY);
       if (!file) file = open_spare_page(link_, O_RDONLY);
       unlinked_ = !file;
-      if (file)
+      if (struct stat status {}; file && fstat(file.get(), &status) == 0) {
+        owner_ = status.st_uid;
         return mmap(page_, sizeof(Page), PROT_READ, MAP_SHARED | MAP_FIXED, file.get(), 0) != MAP_FAILED;
+      }
     }
     return true;  // Another thread may have just done it.
   }
@@ -149,18 +173,25 @@ class PageReader::Impl {
   Page* page_;
   std::mutex reopening_;
   HostTime next_reopen_;
+  std::atomic<uid_t> owner_ = 0;
   std::atomic<bool> unlinked_ = false;  ///< The folder's link led to no page when it was last tried.
 };
 
 PageReader::PageReader(std::filesystem::path folder) : impl_(std::make_unique<Impl>(std::move(folder))) {}
 PageReader::~PageReader() = default;
 
-bool PageReader::read(Snapshot& snapshot, Counter& now) const { return impl_->read(snapshot, now); }
+bool PageReader::read(Snapshot& snapshot, Counter& now) const {
+  if (!impl_->read(snapshot, now)) return false;
+  const Nanos elapsed = now - snapshot.outlook.base;
+  if (elapsed > snapshot.outlook.horizon && elapsed <= snapshot.outlook.assured_ms * kMillisecond)
+    impl_->continue_as_assured(snapshot.outlook, now);
+  return true;
+}
 
 std::optional<Answer> PageReader::now() const {
   Snapshot snapshot;
   Counter counter;
-  if (!impl_->read(snapshot, counter)) return std::nullopt;
+  if (!read(snapshot, counter)) return std::nullopt;
   return snapshot.outlook.at(counter);
 }
 
@@ -190,8 +221,8 @@ class PageWriter::Impl {
       page_->host = host_id();
       publish(first);
       page_->format = kFormat;
-      if (symlink(target.c_str(), link_.c_str()) != 0 &&
-          rename(target.c_str(), spare_page(link_).c_str()) != 0)
+      name_ = symlink(target.c_str(), link_.c_str()) == 0 ? std::filesystem::path(target) : spare_page(link_);
+      if (name_ != target && rename(target.c_str(), name_.c_str()) != 0)
         throw_errno("cannot make " + link_.string());
     } catch (...) {
       if (page_ != nullptr) munmap(page_, sizeof(Page));
@@ -211,11 +242,28 @@ class PageWriter::Impl {
   void end_at(Counter last) {
     Snapshot cut = published_;
     cut.outlook.refuse_after = std::min(cut.outlook.refuse_after, last - cut.outlook.base);
+    cut.outlook.assured_ms = static_cast<std::uint32_t>(
+        std::clamp<Nanos>((last - cut.outlook.base) / kMillisecond, 0, cut.outlook.assured_ms));
     write(cut);
     std::atomic_thread_fence(std::memory_order_seq_cst);
   }
 
-  void publish(const Snapshot& snapshot) { write(published_ = snapshot); }
+  void assure(std::span<const Outlook> outlooks) {
+    try {
+      publish_file(assured_file(name_),
+                   {reinterpret_cast<const std::uint8_t*>(outlooks.data()), outlooks.size_bytes()},
+                   Publish::replace);
+      assured_ = true;
+    } catch (const BadInput&) {
+      assured_ = false;  // The last file may be from before a fault of the counter.
+    }
+  }
+
+  void publish(const Snapshot& snapshot) {
+    published_ = snapshot;
+    if (!assured_) published_.outlook.assured_ms = 0;
+    write(published_);
+  }
 
  private:
   void write(const Snapshot& snapshot) {
@@ -229,13 +277,17 @@ class PageWriter::Impl {
   }
 
   std::filesystem::path link_;
+  std::filesystem::path name_;
   Page* page_ = nullptr;
+  bool assured_ = false;
   Snapshot published_;
 };
 
 PageWriter::PageWriter(const std::filesystem::path& folder, const HostCounter& counter, const Outlook& first)
     : impl_(std::make_unique<Impl>(folder, Snapshot{counter, first})) {}
 PageWriter::~PageWriter() = default;
+
+void PageWriter::assure(std::span<const Outlook> outlooks) { impl_->assure(outlooks); }
 
 void PageWriter::end_at(Counter last) { impl_->end_at(last); }
 

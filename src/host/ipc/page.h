@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "common/base/outlook.h"
 #include "host/ipc/protocol.h"
@@ -39,6 +40,7 @@ class PageReader {
   /// The counter now. Absent in the same cases. `lapsed` says that the daemon is paused or dead.
   [[nodiscard]] std::optional<Captured> capture(bool* lapsed = nullptr) const;
   /// What both are made from: the newest snapshot, and a counter reading taken while it was the newest.
+  /// Past its horizon, the outlook is continued by any that was assured.
   [[nodiscard]] bool read(Snapshot& snapshot, Counter& now) const;
 
  private:
@@ -56,6 +58,9 @@ class PageWriter {
   PageWriter& operator=(const PageWriter&) = delete;
 
   void publish(const HostCounter& counter, const Outlook& outlook);
+  /// Leaves these beside the page, for as long as its outlooks' `assured_ms` lets readers use them. They are
+  /// end to end, and of one length.
+  void assure(std::span<const Outlook> outlooks);
   /// Until the next `publish`, no reader that starts after this returns gets an answer for a later reading.
   void end_at(Counter last);
 

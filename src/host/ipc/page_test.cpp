@@ -65,6 +65,35 @@ TEST_F(PageTest, ASilentDaemonsAnswerWidensAndThenRefuses) {
   EXPECT_EQ(reader.now().value().reason, Reason::daemon_silent);
 }
 
+TEST_F(PageTest, KeepsToWhatWasAssuredForAsLongAsTheDaemonSaidSo) {
+  Outlook last = tight(counter, 1, 250 * kSecond);
+  std::optional<PageWriter> writer(std::in_place, folder.path, counter, last);
+  std::vector<Outlook> assured{last, last, last};
+  for (Nanos stage = 0; Outlook& each : assured) {
+    each.base = last.base + stage * last.horizon;
+    each.interval = {{stage * last.horizon - 50 * (stage + 1)}, {stage * last.horizon + 50 * (stage + 1)}, true};
+    ++stage;
+  }
+  writer->assure(assured);
+  last.assured_ms = 290'000;
+  writer->publish(counter, last);
+  const Answer answer = reader.now().value();
+  EXPECT_EQ(answer.status, Status::holdover);
+  EXPECT_EQ(answer.interval.value().half_width(), 150);
+  EXPECT_EQ(answer.time, MeshTime{answer.counter - last.base});
+
+  writer->end_at(last.base + 240 * kSecond);
+  EXPECT_EQ(reader.now().value().status, Status::unsynchronized) << "the clock is about to turn";
+  last.boot = 2;
+  writer->publish(counter, last);
+  EXPECT_EQ(reader.now().value().status, Status::unsynchronized) << "they are another start's";
+
+  const std::string file = read_symlink(folder.path / kPageFile).string() + "-assured";
+  ASSERT_TRUE(std::filesystem::exists(file));
+  writer.reset();
+  EXPECT_FALSE(std::filesystem::exists(file));
+}
+
 TEST_F(PageTest, RefusesAfterASuspendButNotAfterAStepOfTheWallClock) {
   HostCounter earlier = counter;
   earlier.wall -= 5 * kSecond;

@@ -74,6 +74,10 @@ struct Fields<Get> {
   static void list(auto& io, auto& v) { io(v.id); }
 };
 template <>
+struct Fields<Assure> {
+  static void list(auto& io, auto& v) { io(v.until); }
+};
+template <>
 struct Fields<AskCensus> {
   static void list(auto& io, auto& v) { io(v.call); }
 };

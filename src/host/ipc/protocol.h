@@ -77,6 +77,11 @@ struct AnswersAt {
 };
 /// Answered by `Report`.
 struct AskReport {};
+/// The shared page is to keep the forecasts of a report until then, however the daemon is held up. Answered by
+/// `Answer`.
+struct Assure {
+  Counter until;
+};
 /// Answered by `CensusReport`. With no call it only asks about the latest.
 struct AskCensus {
   Bytes call;
@@ -257,7 +262,7 @@ struct Refusal {
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
 using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
                                  FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys,
-                                 AskNewcomers, AskAfar, AskAlarms>;
+                                 AskNewcomers, AskAfar, AskAlarms, Assure>;
 using ReplyBody =
     std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows, Freeing,
                  CensusReport, Answers, Mine, RosterBytes, Newcomers, Gathered, Alarms>;
