@@ -1,3 +1,5 @@
+include(GoogleTest)
+
 add_library(meshtime_warnings INTERFACE)
 target_compile_options(meshtime_warnings INTERFACE
   -Wall -Wextra -Wshadow -Wconversion -Wsign-conversion -Wno-missing-field-initializers $<$<BOOL:${PROJECT_IS_TOP_LEVEL}>:-Werror>)
@@ -12,7 +14,8 @@ function(meshtime_configure target scope)
   target_link_libraries(${target} PRIVATE $<BUILD_INTERFACE:meshtime_warnings>)
 endfunction()
 
-# Builds the folder's *_test.cpp files, if any, into one test program. It runs in `test_shards` parts, if that is set.
+# Builds the folder's *_test.cpp files, if any, into one test program.
+# It runs in `test_shards` parts, if that is set, and with `split_tests` each of its tests runs by itself.
 function(meshtime_tests name)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp */*_test.cpp)
   if(NOT MESHTIME_TESTS OR NOT tests)
@@ -23,17 +26,20 @@ function(meshtime_tests name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gtest_main GTest::gmock ${RAPIDCHECK_LIBRARY})
   target_compile_definitions(${name}_test PRIVATE
     MESHTIME_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MESHTIME_BIN_DIR="${PROJECT_BINARY_DIR}/bin")
-  if(NOT test_shards)
+  if(split_tests)
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}_ TEST_FILTER -*DISABLED_* NO_PRETTY_VALUES DISCOVERY_TIMEOUT 600
+                         PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
+  elseif(test_shards)
+    math(EXPR last "${test_shards} - 1")
+    foreach(shard RANGE ${last})
+      add_test(NAME ${name}_${shard} COMMAND ${name}_test)
+      set_tests_properties(${name}_${shard} PROPERTIES
+        ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=${test_shards};GTEST_SHARD_INDEX=${shard}")
+    endforeach()
+  else()
     add_test(NAME ${name} COMMAND ${name}_test)
-    set_tests_properties(${name} PROPERTIES COST 100 ENVIRONMENT "RC_PARAMS=seed=1")
-    return()
+    set_tests_properties(${name} PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
   endif()
-  math(EXPR last "${test_shards} - 1")
-  foreach(shard RANGE ${last})
-    add_test(NAME ${name}_${shard} COMMAND ${name}_test)
-    set_tests_properties(${name}_${shard} PROPERTIES COST 100
-      ENVIRONMENT "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=${test_shards};GTEST_SHARD_INDEX=${shard}")
-  endforeach()
 endfunction()
 
 # Labels a folder's tests `quick`, `simulated` or `processes`. The cases of bugs label themselves.
@@ -46,6 +52,12 @@ function(meshtime_label_tests folder)
   elseif(NOT name STREQUAL "tests/bugs")
     set_property(DIRECTORY ${folder} PROPERTY LABELS processes)
   endif()
+endfunction()
+
+# A test with a working directory of its own does not get its folder's label, so this gives it one.
+function(meshtime_label_so_far label)
+  get_property(tests DIRECTORY PROPERTY TESTS)
+  set_property(TEST ${tests} PROPERTY LABELS ${label})
 endfunction()
 
 # meshtime_library(NAME dependency...): the sources of the folder and its subfolders as the library mt_NAME,

@@ -7,9 +7,8 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 jobs=${MESHTIME_JOBS:-$(awk -v cores="$(nproc)" '/^MemAvailable/ {
   fit = int($2 / 1500000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)}
 
-# These hold real processes to widths and waits, so they run once the machine is quiet.
-# shellcheck disable=SC2034
-timed_tests="^($(paste -sd '|' tests/timed.txt))\$"
+# What outlasts a checkout.
+cache=${XDG_CACHE_HOME:-$HOME/.cache}/meshtime
 
 # install_packages LIST...: installs those Debian packages of the lists that are missing.
 install_packages() {
@@ -35,21 +34,34 @@ install_packages() {
     apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}" >/dev/null
 }
 
+# unpack_servers LIST: puts these packages' programs on the PATH. Installing them would start their services.
+unpack_servers() {
+  local package
+  mkdir -p "$cache/servers"
+  while read -r package; do
+    if [[ -x $cache/servers/usr/bin/$package ]] || ! command -v dpkg-deb >/dev/null; then continue; fi
+    (cd "$cache/servers" && apt-get download -qq -o APT::Sandbox::User="$(id -un)" "$package" &&
+      dpkg-deb -x "$package"_*.deb . && rm "$package"_*.deb)
+  done <"$1"
+  export PATH=$cache/servers/usr/bin:$PATH
+}
+
 # Paths are made relative, so that checkouts in different folders share what they have compiled.
 compiler_cache="-DCMAKE_CXX_COMPILER_LAUNCHER=env;CCACHE_BASEDIR=$PWD;CCACHE_NOHASHDIR=1;ccache"
 
-# Prepares build/. One that is already set up keeps its settings.
+# Prepares build/. One that is already set up keeps its settings. Scripts that run side by side take turns.
 configure() {
   local options=()
   if [[ ! -f build/CMakeCache.txt ]]; then
     options=(-G Ninja -DCMAKE_BUILD_TYPE=Release)
     if command -v ccache >/dev/null; then options+=("$compiler_cache"); fi
   fi
-  cmake -S . -B build --log-level=WARNING "${options[@]}" >/dev/null
+  mkdir -p build
+  flock build cmake -S . -B build --log-level=WARNING "${options[@]}" >/dev/null
 }
 
 # build TARGET...
 build() {
   configure
-  cmake --build build -j "$jobs" --target "$@"
+  flock build cmake --build build -j "$jobs" --target "$@"
 }

@@ -2,6 +2,7 @@
 if(NOT MESHTIME_TESTS)
   return()
 endif()
+set(split_tests ON)
 meshtime_tests(joining mt_sim mt_liar)
 
 # The daemon as a later version might be. See later_version.cpp.
@@ -23,4 +24,3 @@ endfunction()
 fleet_test(joining test_joining.py)
 fleet_test(upgrade test_upgrading.py FromTheLastRelease)
 fleet_test(later_version test_upgrading.py ToALaterVersion)
-set_tests_properties(fleet_upgrade PROPERTIES TIMEOUT 3600)  # Its first run builds version 0.4.

@@ -8,7 +8,7 @@ add_test(NAME promises_surface COMMAND ${storm} --calm-s 260 --with control_room
 add_test(NAME promises_blackout_with_no_gateway COMMAND ${storm} --seed 12)
 set_tests_properties(promises_daemons promises_sleepers promises_twists promises_surface
   promises_blackout_with_no_gateway PROPERTIES
-  SKIP_RETURN_CODE 77 TIMEOUT 1500 COST 200 ENVIRONMENT "MESHTIME_BUILD=${PROJECT_BINARY_DIR}")
+  SKIP_RETURN_CODE 77 TIMEOUT 1500 ENVIRONMENT "MESHTIME_BUILD=${PROJECT_BINARY_DIR}")
 
 add_test(NAME promises_planted COMMAND python3 -B -m unittest -v test_planted WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(promises_planted PROPERTIES ENVIRONMENT
