@@ -1,4 +1,4 @@
-"""The list of open bugs. Run it to write the README's known issues, or with --check to compare them."""
+"""The list of open bugs. Run it to write the page of known issues, or with --check to compare that."""
 
 import re
 import sys
@@ -8,17 +8,20 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-README = HERE.parents[1] / "README.md"
-TITLE = "## Known issues\n"
-OPENING = """
-These bugs are open, and the worst come first. Each one's name leads to a [test that shows it](tests/bugs/README.md).
+ROOT = HERE.parents[1]
+PAGE = "docs/known-issues.md"
+OPENING = """# Known issues
+
+These bugs are open, and the worst come first. Each one's name leads to a [test that shows it](../tests/bugs/README.md).
 Those marked `sometimes` there are races or rare faults, which their tests may miss.
+[The README](../README.md#known-issues) has the precautions. `tests/bugs/open_bugs.py` writes this page.
 """
-HEADINGS = {"R": "Stamps and alarms that can be lost", "TV": "Wrong times and verdicts",
-            "H": "What a stranger or a liar can do", "LO": "Wrong or misleading answers to programs and operators",
-            "C": "Crashes, hangs and exhausted resources"}
-FOLDED = {"S": "Time that is wide or missing, and other poor service"}
-KINDS = "".join(HEADINGS | FOLDED)
+# By the letter of a bug's name. Each has a row in the README's table of risks.
+HEADINGS = {"R": "Stamps that can be lost", "T": "Wrong times", "V": "Wrong verdicts",
+            "HC": "What a stranger or a liar can do", "LO": "Misleading answers", "S": "Wide or missing time"}
+IMPOSSIBLE = "What no design can tell"
+UNTESTED = "Seen but not yet tested"
+KINDS = "".join(HEADINGS)
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,9 @@ class Bug:
     def names(self, breach: str) -> bool:
         return breach in (*self.breaks, *re.findall(r"\w+", self.fails_with))
 
+    def heading(self) -> str:
+        return IMPOSSIBLE if self.impossible else next(HEADINGS[kinds] for kinds in HEADINGS if self.name[0] in kinds)
+
 
 def read() -> list[Bug]:
     bugs = [Bug(file.stem, **tomllib.loads(file.read_text())) for file in (HERE / "open").glob("*.toml")]
@@ -48,24 +54,25 @@ def line(bug: Bug) -> str:
     for case in (bug.test, *bug.also):
         assert " " in case or (HERE / case).is_file(), f"{bug.name} names a case that does not exist"
     assert bug.fails_with, f"{bug.name} does not say how it fails"
-    return f"- [{bug.name}](tests/bugs/open/{bug.name}.toml): {' '.join(bug.issue.split())}\n"
+    return f"- [{bug.name}](../tests/bugs/open/{bug.name}.toml): {' '.join(bug.issue.split())}\n"
 
 
-def sections(headings: dict[str, str], form: str) -> str:
-    lists = {heading: "".join(line(bug) for bug in read() if bug.name[0] in kinds)
-             for kinds, heading in headings.items()}
-    return "".join(form.format(heading, lines) for heading, lines in lists.items() if lines)
+def sections() -> dict[str, str]:
+    lists = {heading: "".join(line(bug) for bug in read() if bug.heading() == heading)
+             for heading in (*HEADINGS.values(), IMPOSSIBLE)}
+    lists[UNTESTED] = (HERE / "untested.md").read_text(encoding="utf-8")
+    return {heading: lines for heading, lines in lists.items() if lines}
 
 
 def main() -> str | None:
-    before = README.read_text()
-    after = (before.partition(TITLE)[0] + TITLE + OPENING + sections(HEADINGS, "\n### {}\n\n{}")
-             + (HERE / "untested.md").read_text(encoding="utf-8")
-             + sections(FOLDED, "\n<details><summary>{}</summary>\n\n{}\n</details>\n"))
-    if "--check" in sys.argv:
-        return None if after == before else "The known issues are out of date: run tests/bugs/open_bugs.py"
-    README.write_text(after)
-    return None
+    page = OPENING + "".join(f"\n## {heading}\n\n{lines}" for heading, lines in sections().items())
+    if "--check" not in sys.argv:
+        (ROOT / PAGE).write_text(page, encoding="utf-8")
+    elif (ROOT / PAGE).read_text(encoding="utf-8") != page:
+        return "The known issues are out of date: run tests/bugs/open_bugs.py"
+    rows = re.findall(rf"^\|.*\({PAGE}#([a-z-]+)\)", (ROOT / "README.md").read_text(encoding="utf-8"), re.MULTILINE)
+    lacking = [heading for heading in sections() if heading.lower().replace(" ", "-") not in rows]
+    return f"The README's table of risks has no row for: {', '.join(lacking)}" if lacking else None
 
 
 if __name__ == "__main__":
