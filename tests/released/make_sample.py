@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from rig import BUILD, SOURCE, Mine, archived, ask, must, run, text, until
+from rig.surface import events, mirror_once, one_gateway
 
 
 def inquire(archive: str, *span: str) -> None:
@@ -18,6 +19,11 @@ def inquire(archive: str, *span: str) -> None:
     for name in (archive, "excerpt"):
         Path(f"{name}.json").write_text(run(BUILD / "bin/meshtime", "audit", name, "--json").stdout)
         text("timeline", name, *(span if name == "excerpt" else ()), "--csv", f"{name}.csv")
+
+
+def tidy(folder: Path) -> None:
+    for litter in [*folder.glob("device?.*"), *folder.glob("device?/socket"), *folder.glob("device?/page")]:
+        litter.unlink()
 
 
 def daemons(folder: Path) -> None:
@@ -55,8 +61,7 @@ def daemons(folder: Path) -> None:
          "--roster", "authority/roster")
     inquire("archive", "--devices", "post-2,post-6")
     Path("asked.json").write_text(json.dumps(asked))
-    for litter in [*folder.glob("device?.*"), *folder.glob("device?/socket"), *folder.glob("device?/page")]:
-        litter.unlink()
+    tidy(folder)
 
 
 def accident(folder: Path) -> None:
@@ -68,8 +73,30 @@ def accident(folder: Path) -> None:
     shutil.rmtree("mine")
 
 
+def surface(folder: Path) -> None:
+    """A mirror whose first stamps are on a shelf, and a consumer that stopped among those."""
+    os.chdir(folder)
+    mine, mirror = one_gateway(folder), folder / "mirror"
+
+    def mirror_more(word: str) -> None:
+        labels = [f"{word} {count}" for count in range(10)]
+        mine.stamp(3, *labels, keyed=True)
+        until(lambda: archived(mine.archives[0]).keys() >= set(labels), "the gateway's archive")
+        assert mirror_once(mine, mirror)[0] == 0
+
+    mirror_more("shelved")
+    read = events(mirror)[1]
+    text("segments", "mend", mirror)
+    text("segments", "retire", mirror, "shelf", "--keep-days", 0)
+    mirror_more("kept")
+    mine.stop(how=signal.SIGTERM)
+    Path("consumer.json").write_text(json.dumps({"cursor": read[4]["cursor"],
+                                                 "read": [event["label"] for event in read[:5]]}))
+    tidy(folder)
+
+
 def case(folder: Path) -> None:
-    for make in (daemons, accident):
+    for make in (daemons, accident, surface):
         (folder / make.__name__).mkdir()
         make(folder / make.__name__)
-    must("tar", "-cJf", os.environ["SAMPLE"], "-C", folder, "daemons", "accident")
+    must("tar", "-cJf", os.environ["SAMPLE"], "-C", folder, "daemons", "accident", "surface")

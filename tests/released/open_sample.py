@@ -6,7 +6,7 @@ import os
 import shutil
 from pathlib import Path
 
-from rig import BUILD, SOURCE, Mine, archived, ask, eventually, must, require, rows, run
+from rig import BUILD, SOURCE, Mine, archived, ask, eventually, must, require, rows, run, surface, text
 
 VERSION = os.environ["VERSION"]
 SAME = ("id", "digest", "label", "status", "group_earliest_ns", "group_latest_ns")
@@ -29,7 +29,7 @@ def check_evidence() -> None:
     checked = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-m", "verifier.bundle", "bundle",
                   "--root", seal.name)
     require(checked.stdout.splitlines()[-1].startswith("VERIFIED"), checked.stdout)
-    if VERSION == "0.5":
+    if VERSION != "0.4":
         require(checked.stdout.splitlines()[-1] == "VERIFIED", checked.stdout)
         audit = (BUILD / "bin/meshtime", "audit", "bundle", "--root", seal.name)
         require(run(*audit).returncode == 0, run(*audit).stderr)
@@ -41,12 +41,18 @@ def check_evidence() -> None:
         require(ask("bundle", "archive", "--out", "new-bundle")["root"] == seal.name, "its seal is not used")
 
 
-def go_on(old: Path, folder: Path) -> None:
+def reopen(old: Path, folder: Path, size: int, gateways: list[int]) -> Mine:
+    """A stopped mine in `folder`, on the old one's disks."""
     folder.mkdir()
-    mine = Mine(folder, 7, reach=4, gateways=[0, 1])
+    mine = Mine(folder, size, reach=4, gateways=gateways)
     for made in list(folder.iterdir()):
         shutil.rmtree(made)
         (old / made.name).rename(made)
+    return mine
+
+
+def go_on(old: Path, folder: Path) -> None:
+    mine = reopen(old, folder, 7, [0, 1])
     before = archived(mine.archives[1])
     mine.start(*range(6))
     for asked in json.loads(Path("asked.json").read_text()):
@@ -59,6 +65,24 @@ def go_on(old: Path, folder: Path) -> None:
     mine.stamp(5, "new")
     for archive in mine.archives.values():
         eventually(120, lambda: archived(archive).keys() >= {"new", *before}, "a gateway's archive does not go on")
+    mine.stop()
+
+
+def resume(old: Path, folder: Path) -> None:
+    """The mirror goes on, the shelf comes back, and the consumer gets each event that it has not read, once."""
+    mine = reopen(old, folder, 5, [0])
+    mine.settings[0]["gateway"]["listen"] = "127.0.2.1"
+    mine.settle()
+    mine.stamp(3, "new")
+    eventually(120, lambda: "new" in archived(mine.archives[0]), "the gateway's archive does not go on")
+    code, said = surface.mirror_once(mine, old / "mirror")
+    require(code == 0, f"the mirror does not go on: {said}")
+    text("segments", "attach", old / "mirror", old / "shelf")
+    consumer = json.loads((old / "consumer.json").read_text())
+    code, rest, errors = surface.events(old / "mirror", "--after", consumer["cursor"])
+    labels = sorted([*consumer["read"], *(event["label"] for event in rest)])
+    wanted = sorted(["new", *(f"{word} {count}" for word in ("shelved", "kept") for count in range(10))])
+    require((code, labels) == (0, wanted), f"the consumer gets {labels}, and exit code {code}: {errors}")
 
 
 def case(folder: Path) -> None:
@@ -67,3 +91,5 @@ def case(folder: Path) -> None:
         os.chdir(folder / sample)
         check_evidence()
     go_on(folder / "daemons", folder / "mine")
+    if VERSION not in ("0.4", "0.5"):
+        resume(folder / "surface", folder / "second mine")
