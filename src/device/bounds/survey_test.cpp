@@ -120,18 +120,19 @@ TEST(Survey, AFixUsesNoRateFromFramesThatAFaultCouldHaveSpoiltAMinuteAgo) {
 TEST(Survey, ARulerThatKeepsJumpingIsNoSecondWitnessAgainstItsOwnClock) {
   for (const bool own_clock : {false, true}) {
     Outpost post({}, 1);
-    Nanos now = 400 * kSecond;
+    post.slack = 300 * kMicrosecond;
+    Nanos now = 430 * kSecond;
     const auto blames = [&](std::initializer_list<std::size_t> leaping, Exact by) {
       for (const std::size_t ruler : leaping) post.rulers[ruler].at_pivot += by;
-      post.hear(now += kSecond / 2, post.sources.size());
+      post.hear(post.own.reading(now += kSecond / 2), post.sources.size());
       return post.survey.blames_own_clock();
     };
     for (int turn = 0; turn < 40; ++turn) {
       for (int round = 0; round < 3; ++round) ASSERT_FALSE(blames({}, 0));
-      ASSERT_FALSE(blames({0}, turn % 2 == 0 ? 1e9L : -1e9L));
+      ASSERT_FALSE(blames({0}, turn % 2 == 0 ? 2e6L : -2e6L));
     }
     for (int round = 0; round < 3; ++round) ASSERT_FALSE(blames({}, 0));
-    EXPECT_EQ(own_clock ? blames({0, 1, 2, 3}, 1e9L) : blames({0, 1}, 1e9L), own_clock);
+    EXPECT_EQ(own_clock ? blames({0, 1, 2, 3}, 2e6L) : blames({0, 1}, 2e6L), own_clock);
   }
 }
 
