@@ -85,6 +85,7 @@ void Voter::forget(Counter now, const std::optional<Undertaking>& saved) {
   pledges_.clear();
   refusal_.reset();
   last_leased_.reset();
+  last_exact_.reset();
   pledged_until_ = now + longest_lease(rules_) + kSecond;
   forgotten_ = {pledged_until_, saved};
 }
@@ -103,6 +104,7 @@ bool Voter::drop_overtaken(const Footing& group, Counter now) {
         bounds.half_width() <
             last_leased_->bounds.half_width() + drift(now - last_leased_->at, steering_limit(rules_.ratings)))
       last_leased_ = {now, bounds};
+    if (*margin == 0) last_exact_ = {now, bounds};
   }
   const auto dropped = std::erase_if(pledges_, [&](const Pledge& pledge) {
     return pledge.group != group.group() && overtaken(pledge.course.span.latest);
@@ -186,8 +188,10 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
   if (binding >= kMaxPledges) offer.obstacle = Obstacle::other_time;
   if (grounds.mark) offer.over_by = grounds.mark->cone(course->span.latest, rules_.ratings).latest;
   if (!offer.settled() && bound_until < now) offer.earlier.bind_until = named(bound_until, *time, now).latest;
-  if (const auto joined = last_leased_ ? joined_until(*last_leased_, group, now) : std::nullopt)
-    offer.earlier.joined_until = named(*joined, *time, now).earliest;
+  for (const auto& seen : {last_leased_, last_exact_}) {
+    if (const auto joined = seen ? joined_until(*seen, group, grounds.truth.get(), now) : std::nullopt)
+      offer.earlier.joined_until = std::max(offer.earlier.joined_until, {named(*joined, *time, now).earliest});
+  }
   return offer.obstacle == Obstacle::none ? offer : Offer{offer.obstacle};
 }
 

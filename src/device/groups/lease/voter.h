@@ -77,6 +77,8 @@ class Voter {
   Counter pledged_until_{-kMaxCounter};
   /// Mesh time under the last narrow lease. Like a pledge it allows for no slip, so it counts only as a vote.
   std::optional<Mark> last_leased_;
+  /// The same with no margin. A later one with a margin vouches for nothing until that could have closed.
+  std::optional<Mark> last_exact_;
 };
 
 }  // namespace meshtime

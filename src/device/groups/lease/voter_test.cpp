@@ -167,5 +167,43 @@ TEST(Voter, AnExactLeaseFreesItOnlyOfPledgesThatHaveEnded) {
   EXPECT_TRUE(offer.obstacle == Obstacle::none && offer.settled());
 }
 
+TestGroup leased(TestGroup group, Nanos margin) {
+  for (auto& lines : group.lines) {
+    for (Line& line : lines) line.grant = {line.knee + kUsualNotice, margin};
+  }
+  return group;
+}
+
+// A lease that it never saw may have left the last that it did as fast as mesh time can.
+TEST(Voter, VouchesOnlyForLeasesFromWhichTheGroupIsWithinReach) {
+  int vouched = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Booth booth(seed);
+    const TestGroup seen = leased(booth.group(1), 0);
+    const TestGroup later = booth.group(2, either_way(60 * kMillisecond, booth.random));
+    booth.consider(seen);
+    const Nanos seen_at = std::exchange(booth.now, booth.now + booth.random.below(250 * kSecond));
+    const auto joined = booth.consider(later).earlier.joined_until;
+    if (!joined) continue;
+    ++vouched;
+    const Exact free_for = later.time(booth.now) - joined->ns - kSecond;
+    const Exact leased_for = booth.now - seen_at - free_for;
+    const Exact apart = std::abs(later.time(booth.now) - seen.time(seen_at) - (booth.now - seen_at));
+    EXPECT_LE(apart + leased_for * kTimelinePpb * 1e-9L, free_for * kTimelinePpb * 1e-9L) << seed;
+  }
+  EXPECT_GT(vouched, 100);
+}
+
+TEST(Voter, ALeaseWithAMarginTakesNothingFromWhatItVouchesFor) {
+  Booth booth;
+  booth.consider(leased(booth.group(1), 0));
+  booth.now += 200 * kSecond;
+  const TestGroup later = booth.group(2);
+  const auto joined = booth.consider(later).earlier.joined_until;
+  ASSERT_TRUE(joined);
+  booth.now += kSegment;
+  EXPECT_GT(booth.consider(leased(later, 50 * kMillisecond)).earlier.joined_until, joined);
+}
+
 }  // namespace
 }  // namespace meshtime
