@@ -4,10 +4,18 @@
  * those units in each tick. Every count of ticks is relative to now, so the search covers runs of any length.
  * Faulty voters grant everything to everybody, and so only lower the number of sound votes that a lease needs.
  *
+ * With CLOSING, a group's council may close it at any time (council.pml), which voters never learn. Its lease then
+ * widens and lapses with the age of its last backing, and an heir's members count on that. Of the devices that
+ * linger in it, only those with the newest backing are kept, as the rest are wider. With LOSES_DISK, a voter may
+ * also restart with an empty disk. One with an old disk is among the faulty. This is a design that is not yet
+ * built: see journal/time/a-successor-carries-on.md.
+ *
  * Each name that begins with NO_ removes one rule, and FORGETS_PLEDGE ignores the disk at a restart.
  * FIND_HAND_OVER shows that leases do change hands. See docs/testing.md. */
 
+#ifndef LEASE
 #define LEASE 2 /* The ticks that a vote lasts, this one included. */
+#endif
 #define DOUBT 1 /* How much further apart two times look to a voter than to an heir's members. */
 #define FURTHEST ((GROUPS - 1) * APART)
 #define FREE (1 - FURTHEST - DOUBT) /* What is left of a pledge that no longer binds. */
@@ -25,6 +33,25 @@
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define place(g) ((g) * APART)
 
+#define GRACE 1 /* A lease is as granted until its backing is this old, */
+#define LAPSE 3 /* and then widens more slowly than mesh time can move, until this age. */
+#define widening(age) ((age) > GRACE -> ((age) - GRACE + 1) / 2 : 0)
+#define aged(terms, age) \
+  ((terms) == NONE || (age) > LAPSE -> NONE : ((age) > GRACE -> max(terms, 1) + widening(age) : (terms)))
+#ifdef NO_END_TO_SPAN
+#define stays_between(g) true
+#else
+#define stays_between(g) (backing_age[g] <= GRACE) /* Its own time and its parent's. */
+#endif
+/* How far mesh time may have left a closed group's time. */
+#if defined(NO_GRACE)
+#define leeway(age) (age)
+#elif defined(NO_SLOW_START)
+#define leeway(age) max((age) - GRACE, 0)
+#else
+#define leeway(age) ((age) > LAPSE -> widening(LAPSE) + (age) - LAPSE : widening(age))
+#endif
+
 typedef Undertaking { byte group; byte low; byte high; bool settled };
 typedef Terms { byte at[LEASE] = NONE; byte after_parent /* For so many ticks. */ };
 typedef Voter {
@@ -40,9 +67,12 @@ Voter voters[SOUND];
 byte lowest, highest = FURTHEST; /* Where a time line can now be that has kept every lease so far. */
 bool exact[GROUPS];
 bool first_led;
+bool closed[GROUPS];
+byte backing_age[GROUPS];
 
+hidden short short_by, ahead, widest;
 hidden short margin, wait, binding, gap, low, high, terms, count, i, j, k;
-hidden byte parent_binds;
+hidden byte parent_binds, only_parent_binds;
 
 /* terms_after: joins the offer to a pledge that has `ticks` left, on a time up to `gap` away. */
 inline join(ticks) {
@@ -86,22 +116,33 @@ inline clear_forgotten(v) {
   voters[v].forgotten.low = 0; voters[v].forgotten.high = 0
 }
 
-/* Tally::count, for every group: devices rely on the best terms that a quorum has granted for this tick. */
+/* Tally::count: the best terms that a quorum has granted to a group for a tick. */
+inline count_votes(g, when) {
+  terms = NONE;
+  for (j : 0 .. SOUND - 1) {
+    count = FAULTY;
+    for (k : 0 .. SOUND - 1) { count = count + (voters[k].granted[g].at[when] <= voters[j].granted[g].at[when]) }
+    terms = (count >= QUORUM -> min(terms, voters[j].granted[g].at[when]) : terms)
+  }
+}
+
 inline rely_on_leases() {
   for (i : 0 .. GROUPS - 1) {
-    terms = NONE;
-    for (j : 0 .. SOUND - 1) {
-      count = FAULTY;
-      for (k : 0 .. SOUND - 1) { count = count + (voters[k].granted[i].at[0] <= voters[j].granted[i].at[0]) }
-      terms = (count >= QUORUM -> min(terms, voters[j].granted[i].at[0]) : terms)
-    }
+    count_votes(i, 0);
+#ifdef FIND_EARLY
+    assert(!(i == 1 && terms == EXACT && widest == EXACT)); /* While the votes for its parent still run. */
+    widest = terms;
+#endif
+#ifndef NO_AGEING
+    terms = aged(terms, backing_age[i]);
+#endif
     exact[i] = (terms == EXACT);
     lowest = max(lowest, place(i) - max(terms - 1, 0));
     highest = min(highest, place(i) + max(terms - 1, 0));
     count = FAULTY;
     for (k : 0 .. SOUND - 1) { count = count + (voters[k].granted[i].after_parent > 0) }
     if
-    :: count >= QUORUM && i > 0 -> lowest = max(lowest, place(i - 1)); highest = min(highest, place(i))
+    :: count >= QUORUM && i > 0 && stays_between(i) -> lowest = max(lowest, place(i - 1)); highest = min(highest, place(i))
     :: else
     fi
   }
@@ -113,6 +154,18 @@ inline rely_on_leases() {
   first_led = first_led || exact[0];
   assert(!(first_led && exact[1]))
 #endif
+}
+
+/* The members' terms for a vote that only a closed parent binds. The voter may have dropped an older pledge just
+ * now, on finding the parent within reach of it. So mesh time leaves the parent no sooner than the vote comes. */
+inline shorten_parent(v, g) {
+  for (i : 0 .. LEASE - 1) {
+    short_by = APART - leeway(backing_age[g - 1] + i);
+#ifndef NO_VOTE_FIRST
+    short_by = max(short_by, APART - i);
+#endif
+    voters[v].granted[g].at[i] = min(voters[v].granted[g].at[i], (short_by > 0 -> short_by + 1 : EXACT))
+  }
 }
 
 inline vote(v, g) {
@@ -140,12 +193,13 @@ inline vote(v, g) {
         voters[v].granted[g].after_parent = LEASE
      :: else
      fi;
+     only_parent_binds = parent_binds && binding == 1;
      /* LineWriter::terms_as_heir */
      if
 #ifdef NO_HEIRS_LIMIT
      :: parent_binds ->
 #else
-     :: parent_binds && binding == 1 ->
+     :: only_parent_binds ->
 #endif
 #if !defined(NO_MARGIN) && !defined(NO_WAIT)
         margin = 0; wait = 0; gap = APART; join(voters[v].left[g - 1])
@@ -157,6 +211,18 @@ inline vote(v, g) {
      for (i : 0 .. LEASE - 1) {
        voters[v].granted[g].at[i] = min(voters[v].granted[g].at[i], (i >= wait -> EXACT : margin + 1))
      }
+#ifdef CLOSING
+     if
+#if defined(NO_COUNCIL)
+     :: only_parent_binds -> shorten_parent(v, g)
+#elif defined(NO_OTHER_PLEDGES)
+     :: parent_binds && closed[g - 1] -> shorten_parent(v, g)
+#else
+     :: only_parent_binds && closed[g - 1] -> shorten_parent(v, g)
+#endif
+     :: else
+     fi;
+#endif
      rely_on_leases()
   fi
 }
@@ -186,6 +252,33 @@ inline restart(v) {
 #endif
 }
 
+/* A voter that knows of nothing that it granted. */
+inline lose_disk(v) {
+  voters[v].saved = true;
+  voters[v].disk.group = 0; voters[v].disk.settled = false;
+  voters[v].disk.low = 0; voters[v].disk.high = FURTHEST;
+  restart(v)
+}
+
+/* Voter::bounds_on_forgotten: a lease that outlasts what it has forgotten bounds that. */
+inline go_by_lease(v, g) {
+  widest = 0;
+  for (ahead : 0 .. voters[v].forgotten_left - 1) {
+    count_votes(g, ahead);
+#ifdef NO_AGE_AHEAD
+    widest = max(widest, aged(terms, backing_age[g]))
+#else
+    widest = max(widest, aged(terms, backing_age[g] + ahead))
+#endif
+  }
+  if
+  :: widest < NONE && voters[v].forgotten_left > 0 ->
+     voters[v].forgotten.low = max(place(g) - max(widest - 1, 0), 0);
+     voters[v].forgotten.high = min(place(g) + max(widest - 1, 0), FURTHEST)
+  :: else
+  fi
+}
+
 /* Voter::drop_overtaken, on seeing that g has an exact lease. */
 inline drop_overtaken(v, g) {
   for (i : 0 .. GROUPS - 1) {
@@ -200,6 +293,7 @@ inline drop_overtaken(v, g) {
 inline tick() {
   lowest = max(lowest - 1, 0);
   highest = min(highest + 1, FURTHEST);
+  for (i : 0 .. GROUPS - 1) { backing_age[i] = min(backing_age[i] + closed[i], LAPSE + APART) }
   for (j : 0 .. SOUND - 1) {
     for (i : 0 .. GROUPS - 1) {
       voters[j].left[i] = max(voters[j].left[i] - 1, FREE);
@@ -234,6 +328,13 @@ active proctype mine() {
 #if RESTARTS
        :: d_step { save(voter, group); skip }
        :: d_step { group == 0 -> restart(voter); skip }
+#endif
+#ifdef CLOSING
+       :: d_step { voter == 0 && group < GROUPS - 1 -> closed[group] = true }
+#endif
+#ifdef LOSES_DISK
+       :: d_step { group == 0 -> lose_disk(voter); skip }
+       :: d_step { go_by_lease(voter, group); skip }
 #endif
        fi;
        voter = 0; group = 0
