@@ -10,10 +10,11 @@
  * Each name that begins with NO_ removes one rule. TRUSTS_DISK saves a closing in place of the wait after a start.
  * CALM and DEAD=n show that one liar can neither close nor block. See docs/testing.md. */
 
+#define BACKERS ((SEATS + 1) / 2) /* Five of nine, so that one side of any cut has enough. */
 #ifdef NO_OVERLAP
-#define QUORUM (SEATS / 2)
+#define CLOSERS (SEATS + 1 - BACKERS)
 #else
-#define QUORUM (SEATS / 2 + 1)
+#define CLOSERS (SEATS + 2 - BACKERS)
 #endif
 #define FAULT_COUNTS 3 /* A device counts as faulty in the tick of its lie, and the next two. */
 #define ABSTAINS 3     /* It backs nothing old for as long after a closing or a start. */
@@ -93,7 +94,7 @@ inline count_backing() {
   count = 0;
   for (s : 0 .. ALIVE - 1) { count = count + seats[s].answered }
   if
-  :: count >= QUORUM ->
+  :: count >= BACKERS ->
 #ifdef NO_EARLY_DATE
      assert(!closed);
 #endif
@@ -109,12 +110,12 @@ inline count_closings() {
     count = count + seats[s].said_closed;
     sound = sound + (seats[s].faulty_for == 0)
   }
-  closed = closed || (count >= QUORUM && heir_age <= GATHERS);
+  closed = closed || (count >= CLOSERS && heir_age <= GATHERS);
 #ifdef CALM
   assert(!closed); /* No sound seat has a cause. */
 #endif
 #if defined(CALM) || DEAD
-  assert(sound >= QUORUM); /* Backing and closing both do without the liar. */
+  assert(sound >= BACKERS && sound >= CLOSERS); /* Backing and closing both do without the liar. */
 #endif
 #ifdef FIND_CLOSED
   assert(!closed)

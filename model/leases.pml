@@ -4,11 +4,11 @@
  * those units in each tick. Every count of ticks is relative to now, so the search covers runs of any length.
  * Faulty voters grant everything to everybody, and so only lower the number of sound votes that a lease needs.
  *
- * With CLOSING, a group's council may close it at any time (council.pml), which voters never learn. Its lease then
- * widens and lapses with the age of its last backing, and an heir's members count on that. Of the devices that
- * linger in it, only those with the newest backing are kept, as the rest are wider. With LOSES_DISK, a voter may
- * also restart with an empty disk. One with an old disk is among the faulty. This is a design that is not yet
- * built: see journal/time/a-successor-carries-on.md.
+ * CLOSING adds a design that is not yet built: see journal/time/a-successor-carries-on.md. A group's council may
+ * close it at any time (council.pml), which voters never learn. Its lease lapses a term after its last backing,
+ * and an heir's members count on that. Of the devices that linger in it, only those with the newest backing are
+ * kept, as the rest are wider. With LOSES_DISK, a voter may restart with an empty disk. One with an old disk is
+ * among the faulty.
  *
  * Each name that begins with NO_ removes one rule, and FORGETS_PLEDGE ignores the disk at a restart.
  * FIND_HAND_OVER shows that leases do change hands. See docs/testing.md. */
@@ -33,23 +33,18 @@
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define place(g) ((g) * APART)
 
-#define GRACE 1 /* A lease is as granted until its backing is this old, */
-#define LAPSE 3 /* and then widens more slowly than mesh time can move, until this age. */
-#define widening(age) ((age) > GRACE -> ((age) - GRACE + 1) / 2 : 0)
-#define aged(terms, age) \
-  ((terms) == NONE || (age) > LAPSE -> NONE : ((age) > GRACE -> max(terms, 1) + widening(age) : (terms)))
+#define TERM 1 /* A lease counts until its backing is older than this. */
+#define aged(terms, age) ((age) > TERM -> NONE : (terms))
 #ifdef NO_END_TO_SPAN
 #define stays_between(g) true
 #else
-#define stays_between(g) (backing_age[g] <= GRACE) /* Its own time and its parent's. */
+#define stays_between(g) (backing_age[g] <= TERM) /* Its own time and its parent's. */
 #endif
 /* How far mesh time may have left a closed group's time. */
-#if defined(NO_GRACE)
+#ifdef NO_TERM
 #define leeway(age) (age)
-#elif defined(NO_SLOW_START)
-#define leeway(age) max((age) - GRACE, 0)
 #else
-#define leeway(age) ((age) > LAPSE -> widening(LAPSE) + (age) - LAPSE : widening(age))
+#define leeway(age) max((age) - TERM, 0)
 #endif
 
 typedef Undertaking { byte group; byte low; byte high; bool settled };
@@ -133,7 +128,7 @@ inline rely_on_leases() {
     assert(!(i == 1 && terms == EXACT && widest == EXACT)); /* While the votes for its parent still run. */
     widest = terms;
 #endif
-#ifndef NO_AGEING
+#ifndef NO_LAPSE
     terms = aged(terms, backing_age[i]);
 #endif
     exact[i] = (terms == EXACT);
@@ -293,7 +288,7 @@ inline drop_overtaken(v, g) {
 inline tick() {
   lowest = max(lowest - 1, 0);
   highest = min(highest + 1, FURTHEST);
-  for (i : 0 .. GROUPS - 1) { backing_age[i] = min(backing_age[i] + closed[i], LAPSE + APART) }
+  for (i : 0 .. GROUPS - 1) { backing_age[i] = min(backing_age[i] + closed[i], TERM + APART) }
   for (j : 0 .. SOUND - 1) {
     for (i : 0 .. GROUPS - 1) {
       voters[j].left[i] = max(voters[j].left[i] - 1, FREE);
