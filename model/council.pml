@@ -46,7 +46,8 @@ bool beacon_after_closing, heard_a_liar;
 
 hidden byte s, spot, swapped, count, sound;
 
-#define swap(field) swapped = seats[spot].field; seats[spot].field = seats[spot - 1].field; seats[spot - 1].field = swapped
+#define swap(field) \
+  swapped = seats[spot].field; seats[spot].field = seats[spot - 1].field; seats[spot - 1].field = swapped
 
 inline sort() {
   for (s : 1 .. ALIVE - 1) {

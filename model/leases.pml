@@ -137,7 +137,8 @@ inline rely_on_leases() {
     count = FAULTY;
     for (k : 0 .. SOUND - 1) { count = count + (voters[k].granted[i].after_parent > 0) }
     if
-    :: count >= QUORUM && i > 0 && stays_between(i) -> lowest = max(lowest, place(i - 1)); highest = min(highest, place(i))
+    :: count >= QUORUM && i > 0 && stays_between(i) ->
+       lowest = max(lowest, place(i - 1)); highest = min(highest, place(i))
     :: else
     fi
   }

@@ -85,7 +85,7 @@ Wherever the survivors were still joined through two sound neighbours, the closi
 
 ### Lapse, or widen?
 
-We first had a stale lease widen at 100 ppm after 8 s, which is gentler than holdover's 531. We guessed that the successor would be exact by 17 s. `arithmetic.py` showed otherwise. A member can prove the two times only to be parting at some 50 ppm or less, so such a slope catches up slowly.
+We first had a stale lease widen at 100 ppm after 8 s, which is gentler than holdover's 531. We guessed that the successor would be exact by 17 s. `arithmetic.py` showed otherwise. For all that a member can prove, the two times may be parting at about 50 ppm, so such a slope catches up slowly.
 
 | exact after, with the closing at 6 s and votes at 12 s | least | median | most |
 | --- | --- | --- | --- |
@@ -98,7 +98,7 @@ Widening also needs three more rules. Lines must keep 100 ppm in reserve, or mes
 
 Any lease that can end early is worth less to a device that is cut off.
 
-- A part that is sealed in goes into holdover after about 10 s, where today it has 42 to 62 s. Its mine-wide half-width after a minute is about 25 ms, against 2 to 10. Its group interval is not affected.
+- A part that is sealed in goes into holdover after about 10 s, where today it has 42 to 62 s. Its mine-wide half-width after a minute is about 25 ms, against 2 to 12. Its group interval is not affected.
 - Where the new lease comes later than about 15 s after the deaths, the rest of the mine is in holdover until it does. With no bounds on true time, that is at least 20 ms.
 - A mine-wide forecast is tight for at most 10 s.
 - Recovery in 10 s is out of reach, as the term alone is longer.
