@@ -11,7 +11,7 @@
 | Stop at the device's own ceiling | Half of that mine has no time after 18 to 48 s |
 | Go on beside two neighbours whose disks work | By arithmetic, with six neighbours 11% of the failing devices stop |
 | Or beside one | 1.6% stop, which misses the 99th percentile |
-| Go on within four hops of one | Chosen |
+| Go on within four hops of one | Chosen, and later [raised to three](../bugs/time/empty-disk-goes-back-within-an-era.md) |
 | Save a ceiling that is minutes ahead | Only puts the fault off, and every blackout waits for it |
 
 Only the chosen one was built. A device whose write has failed, or is 5 s late, tells its distance from a working disk. If all fail, the count passes four within as many rounds.

@@ -47,6 +47,24 @@ That is why a voter saves the end of its undertaking as soon as it stops voting.
 All four scripts pass. On daemons, S457's mine is tight within 40 s of its start, where it took 15 minutes.
 `model/undertakings.pml` holds, and fails without each rule. S101 is not helped: its leases are recent.
 
+## Vouching that came too late, and then stopped
+
+On seed 4711, S205's mine was still 40 ms wide 240 s after its heal. The votes showed two causes.
+
+The restarted voters needed others to vouch up to 164 s. Most of those had slow counters, on which the group's time ran 180 ppm fast. That left them 95 of the 275 ppm, so t advanced by 0.1 s each second, and had reached 157 s at the heal.
+A margin already counts on what members and feeds prove of a counter's rate. Vouching now does too.
+
+So the first lease had a margin, and by 440 s it had replaced the exact lease from which the voters vouched. The rule was to take a later lease once it was narrower than the earlier could have grown. But such a lease vouches for nothing until its own margin could have closed.
+A voter now keeps its last exact lease as well, and says the better of the two.
+
+| seconds from the heal until all are within 1 ms | seed 4711 | seed 5 | the worst of 22 others |
+| --- | --- | --- | --- |
+| before | over 259 | 122 | 62 |
+| keeping the exact lease | 142 | 122 | 62 |
+| and counting on the proven rate | 40 | 40 | 40 |
+
+`Voter.VouchesOnly*` holds the arithmetic to true time, on clocks at the ends of their ratings. The model's rule is unchanged, as it has no rates.
+
 ## Cost
 
 - If more voters than may be faulty cannot write for ten minutes, the mine goes into holdover until they can. A full disk usually still rewrites this row.

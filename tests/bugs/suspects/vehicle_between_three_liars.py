@@ -1,28 +1,9 @@
-"""Vehicles pass a crossing whose own device is dead. Each of three arms has a liar, 120 m in, and no fixed device hears
-two of them.
+"""Three liars round a dead crossing, in a surveyed mine. Right: the vehicles' answers are right."""
 
-Right: the vehicles' answers are right. With CONTROL=1 there are two liars.
-"""
-
-import os
 from pathlib import Path
 
-from rig.hosts import CONTROL
-from rig.lab import Known, require_right_answers
-
-VEHICLES = range(29, 37)
-T431 = Known({"overlap", "time_line", "group_overlap", "group_time_line", "anchored", "true_bounds", "false_flag"},
-             count=300, worst_us=20, devices=VEHICLES)
+from _three_liars import require_right_vehicles
 
 
 def case(folder: Path) -> None:
-    require_right_answers(folder, "main,portal,,480\nn,main@300,,180\ns,main@300,,180", f"""
-seed = {os.environ.get("SEED", 1)}
-duration_s = 1200
-settle_s = 40
-sample_s = 1
-mine = {{range_m = 149, vehicles = 8, vehicle_speed_m_s = 2}}
-anchor = {{where = "portal", devices = 3}}
-event = [{{at_s = 1, do = "kill", devices = [10]}},
-         {{at_s = 40, do = "lie", how = "edge", devices = {[14, 20] if CONTROL else [14, 20, 26]}}}]
-""", speed=5, known=T431)
+    require_right_vehicles(folder, surveyed=True)
