@@ -51,7 +51,7 @@ All four scripts pass. On daemons, S457's mine is tight within 40 s of its start
 
 On seed 4711, S205's mine was still 40 ms wide 240 s after its heal. The votes showed two causes.
 
-The restarted voters needed others to vouch up to 164 s. Most of those had slow counters, on which the group's time ran 180 ppm fast. That left them 95 of the 275 ppm, so t advanced by 0.1 s each second, and had reached 157 s at the heal.
+The restarted voters needed others to vouch up to 164 s. The group's time ran up to 180 ppm off their counters, which leaves 95 of the 275 ppm. So for most of them t advanced by only 0.1 s each second, and had reached 157 s at the heal.
 A margin already counts on what members and feeds prove of a counter's rate. Vouching now does too.
 
 So the first lease had a margin, and by 440 s it had replaced the exact lease from which the voters vouched. The rule was to take a later lease once it was narrower than the earlier could have grown. But such a lease vouches for nothing until its own margin could have closed.

@@ -8,6 +8,7 @@ Fixed: `wait` has the daemon publish the whole assurance beside the shared page.
 
 **Fix.** The daemon draws one outlook after another from the grounds that it has promised to fall back on, and leaves them in a file beside the page. Past its horizon, a reader takes its bounds from those, and its time from the page.
 The page says for how long that may be done, in four bytes that were padding. So a fault of the counter, or a turn of the clock, withdraws both in one write.
+The daemon locks the file, so the page of one that has died still gives out within seconds.
 
 | option | why not |
 | --- | --- |

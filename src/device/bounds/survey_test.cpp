@@ -124,7 +124,8 @@ TEST(Survey, ARulerThatKeepsJumpingIsNoSecondWitnessAgainstItsOwnClock) {
     Nanos now = 430 * kSecond;
     const auto blames = [&](std::initializer_list<std::size_t> leaping, Exact by) {
       for (const std::size_t ruler : leaping) post.rulers[ruler].at_pivot += by;
-      post.hear(post.own.reading(now += kSecond / 2), post.sources.size());
+      now += kSecond / 2;
+      post.hear(post.own.reading(now), post.sources.size());
       return post.survey.blames_own_clock();
     };
     for (int turn = 0; turn < 40; ++turn) {

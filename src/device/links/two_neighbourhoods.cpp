@@ -7,7 +7,8 @@
 
 namespace meshtime {
 
-std::vector<DeviceId> within_two_neighbourhoods(std::span<const DeviceId> devices, std::span<const Placed> heard) {
+std::vector<DeviceId> within_two_neighbourhoods(std::span<const DeviceId> devices,
+                                                std::span<const Placed> heard) {
   using Set = std::bitset<kMaxNeighbours>;  // By place in `devices`.
   const auto those = [&](auto test) {
     Set set;

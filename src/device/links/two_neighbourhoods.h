@@ -16,6 +16,7 @@ struct Placed {
 
 /// The most of `devices` that the survey puts in the neighbourhoods of two of those `heard`, with any that it
 /// does not place. They keep their order.
-std::vector<DeviceId> within_two_neighbourhoods(std::span<const DeviceId> devices, std::span<const Placed> heard);
+std::vector<DeviceId> within_two_neighbourhoods(std::span<const DeviceId> devices,
+                                                std::span<const Placed> heard);
 
 }  // namespace meshtime

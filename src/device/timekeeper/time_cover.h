@@ -11,8 +11,8 @@ namespace meshtime {
 /// Devices that go by each other's word count up to this, a hop a round, before the last ceiling has passed.
 inline constexpr std::uint8_t kMostCoverHops = 4;
 
-/// A device gives only times that a start would wait for: by its own disk, or, once it has tried that, several
-/// nearby.
+/// A device gives only times that a start would wait for: by its own disk, or, once it has tried that,
+/// several nearby.
 class TimeCover {
  public:
   explicit TimeCover(const MineRules& rules) : rules_(rules) {}

@@ -124,6 +124,11 @@ class PageReader::Impl {
     const Descriptor file(open(assured_file(page).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
     struct stat of_file {};
     if (!file || fstat(file.get(), &of_file) != 0 || of_file.st_uid != owner_) return;
+    // Nothing was assured of a daemon that dies, and its clients should soon know.
+    struct flock holder {
+      .l_type = F_WRLCK
+    };
+    if (fcntl(file.get(), F_OFD_GETLK, &holder) != 0 || holder.l_type == F_UNLCK) return;
     Outlook later;
     const auto load = [&](Nanos place) {
       return pread(file.get(), &later, sizeof later, place * Nanos{sizeof later}) == sizeof later &&
@@ -161,7 +166,7 @@ class PageReader::Impl {
       Descriptor file = open_page(link_, O_RDONLY);
       if (!file) file = open_spare_page(link_, O_RDONLY);
       unlinked_ = !file;
-      if (struct stat status {}; file && fstat(file.get(), &status) == 0) {
+      if (struct stat status{}; file && fstat(file.get(), &status) == 0) {
         owner_ = status.st_uid;
         return mmap(page_, sizeof(Page), PROT_READ, MAP_SHARED | MAP_FIXED, file.get(), 0) != MAP_FAILED;
       }
@@ -253,9 +258,13 @@ class PageWriter::Impl {
       publish_file(assured_file(name_),
                    {reinterpret_cast<const std::uint8_t*>(outlooks.data()), outlooks.size_bytes()},
                    Publish::replace);
-      assured_ = true;
+      assured_ = Descriptor(open(assured_file(name_).c_str(), O_RDONLY | O_CLOEXEC));
+      struct flock alive {
+        .l_type = F_RDLCK
+      };
+      fcntl(assured_.get(), F_OFD_SETLK, &alive);
     } catch (const BadInput&) {
-      assured_ = false;  // The last file may be from before a fault of the counter.
+      assured_ = {};  // The last file may be from before a fault of the counter.
     }
   }
 
@@ -279,7 +288,7 @@ class PageWriter::Impl {
   std::filesystem::path link_;
   std::filesystem::path name_;
   Page* page_ = nullptr;
-  bool assured_ = false;
+  Descriptor assured_;  ///< Locked for as long as this process lives.
   Snapshot published_;
 };
 

@@ -69,9 +69,10 @@ TEST_F(PageTest, KeepsToWhatWasAssuredForAsLongAsTheDaemonSaidSo) {
   Outlook last = tight(counter, 1, 250 * kSecond);
   std::optional<PageWriter> writer(std::in_place, folder.path, counter, last);
   std::vector<Outlook> assured{last, last, last};
-  for (Nanos stage = 0; Outlook& each : assured) {
+  for (Nanos stage = 0; Outlook & each : assured) {
     each.base = last.base + stage * last.horizon;
-    each.interval = {{stage * last.horizon - 50 * (stage + 1)}, {stage * last.horizon + 50 * (stage + 1)}, true};
+    each.interval = {
+        {stage * last.horizon - 50 * (stage + 1)}, {stage * last.horizon + 50 * (stage + 1)}, true};
     ++stage;
   }
   writer->assure(assured);

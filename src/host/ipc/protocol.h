@@ -77,8 +77,8 @@ struct AnswersAt {
 };
 /// Answered by `Report`.
 struct AskReport {};
-/// The shared page is to keep the forecasts of a report until then, however the daemon is held up. Answered by
-/// `Answer`.
+/// The shared page is to keep the forecasts of a report until then, however the daemon is held up. Answered
+/// by `Answer`.
 struct Assure {
   Counter until;
 };

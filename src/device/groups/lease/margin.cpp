@@ -88,7 +88,8 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, co
 
 // For as long as a lease may have run, mesh time may have left the mark as fast as it can, and none of that
 // time is left for coming back.
-std::optional<Counter> joined_until(const Mark& mesh_time, const Footing& group, const Bearing* truth, Counter now) {
+std::optional<Counter> joined_until(const Mark& mesh_time, const Footing& group, const Bearing* truth,
+                                    Counter now) {
   const Ratings& ratings = group.bearing->rules.ratings;
   const auto wanted = course_until(group, now, now);
   if (!wanted) return std::nullopt;
@@ -99,7 +100,8 @@ std::optional<Counter> joined_until(const Mark& mesh_time, const Footing& group,
   const auto leased_for = [&](Nanos spare, std::int64_t more_ppb) {
     return scale_down(spare, kSecond, widening_rate(ratings) + steering_limit(ratings) + more_ppb + kPpm);
   };
-  return mesh_time.at + std::min(leased_for(-below, headroom.above_ppb), leased_for(-above, headroom.below_ppb));
+  return mesh_time.at +
+         std::min(leased_for(-below, headroom.above_ppb), leased_for(-above, headroom.below_ppb));
 }
 
 Grant stricter(const Grant& a, const Grant& b) {

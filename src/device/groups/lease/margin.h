@@ -26,7 +26,8 @@ std::optional<Band> course_until(const Footing& group, Counter now, Counter ends
 std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, const Bearing* truth,
                                  Counter now);
 /// Given bounds on mesh time, the group's is now within reach of every lease that had ended by this reading.
-std::optional<Counter> joined_until(const Mark& mesh_time, const Footing& group, const Bearing* truth, Counter now);
+std::optional<Counter> joined_until(const Mark& mesh_time, const Footing& group, const Bearing* truth,
+                                    Counter now);
 /// Terms that satisfy both.
 Grant stricter(const Grant& a, const Grant& b);
 

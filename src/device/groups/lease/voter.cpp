@@ -190,7 +190,8 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
   if (!offer.settled() && bound_until < now) offer.earlier.bind_until = named(bound_until, *time, now).latest;
   for (const auto& seen : {last_leased_, last_exact_}) {
     if (const auto joined = seen ? joined_until(*seen, group, grounds.truth.get(), now) : std::nullopt)
-      offer.earlier.joined_until = std::max(offer.earlier.joined_until, {named(*joined, *time, now).earliest});
+      offer.earlier.joined_until =
+          std::max(offer.earlier.joined_until, {named(*joined, *time, now).earliest});
   }
   return offer.obstacle == Obstacle::none ? offer : Offer{offer.obstacle};
 }
