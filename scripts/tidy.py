@@ -12,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BUILD = Path("build")
+# From this version on, it does not search system headers, which halves its time.
+PROGRAM = "clang-tidy-22"
 CLEAN = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "meshtime" / "tidy-clean"
 
 
@@ -36,7 +38,7 @@ def tidy(entry: dict[str, str], inputs: list[Path], settings: bytes) -> bool:
     mark = CLEAN / digest.hexdigest()
     if inputs and mark.exists():
         return True
-    command = ["clang-tidy", "-p", str(BUILD), "--quiet", "--extra-arg=-Wno-unknown-warning-option", entry["file"]]
+    command = [PROGRAM, "-p", str(BUILD), "--quiet", "--extra-arg=-Wno-unknown-warning-option", entry["file"]]
     command.append(f"--header-filter={own_headers()}")
     if entry["file"].endswith("_test.cpp"):
         command.append("--checks=-clang-analyzer-*")  # It spends minutes inside GoogleTest's macros.
@@ -55,7 +57,7 @@ def main() -> int:
     arguments = parser.parse_args()
     named = {path.resolve() for path in arguments.files}
     entries = {Path(e["file"]).resolve(): e for e in json.loads((BUILD / "compile_commands.json").read_text())}
-    version = subprocess.run(["clang-tidy", "--version"], capture_output=True, check=True).stdout
+    version = subprocess.run([PROGRAM, "--version"], capture_output=True, check=True).stdout
     settings = version + Path(".clang-tidy").read_bytes()
     CLEAN.mkdir(parents=True, exist_ok=True)
 
