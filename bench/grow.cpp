@@ -184,6 +184,7 @@ int main(int argc, char** argv) try {
   const lab::Cast cast(scenario);
   const inquiry::Archive real(words[1]);
   std::vector<KeyPair> keys;
+  keys.reserve(real.roster()->size());
   for (DeviceId device = 0; device < real.roster()->size(); ++device)
     keys.push_back(cast.key_of(cast.number_of(device), ed25519()));
   std::vector<Grower> growers;

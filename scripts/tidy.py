@@ -39,6 +39,7 @@ def tidy(entry: dict[str, str], inputs: list[Path], settings: bytes) -> bool:
     if inputs and mark.exists():
         return True
     command = [PROGRAM, "-p", str(BUILD), "--quiet", "--extra-arg=-Wno-unknown-warning-option", entry["file"]]
+    command.append("--extra-arg=-Wno-deprecated-declarations")  # GCC 12's own headers use some. GCC reports ours.
     command.append(f"--header-filter={own_headers()}")
     if entry["file"].endswith("_test.cpp"):
         command.append("--checks=-clang-analyzer-*")  # It spends minutes inside GoogleTest's macros.

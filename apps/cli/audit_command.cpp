@@ -66,6 +66,7 @@ class AuditReport {
   /// By the middle device, so that no wrong clock moves it.
   [[nodiscard]] std::optional<MeshTime> heard_until() const {
     std::vector<MeshTime> heads;
+    heads.reserve(complete_to_.size());
     for (const auto& [device, time] : complete_to_) heads.push_back(time);
     std::ranges::sort(heads);
     return heads.empty() ? std::nullopt : std::optional(heads[heads.size() / 2]);

@@ -50,6 +50,7 @@ std::shared_ptr<const void> check_every_signature(const std::filesystem::path& f
 
 std::vector<RosterEntry> newcomers(DeviceId count) {
   std::vector<RosterEntry> entries;
+  entries.reserve(count);
   for (DeviceId device = 0; device < count; ++device)
     entries.push_back({test_key(kDevices + device).public_key});
   return entries;

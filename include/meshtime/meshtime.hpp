@@ -12,7 +12,7 @@
 #include <string_view>
 #include <vector>
 
-namespace meshtime {
+namespace meshtime {  // NOLINT(modernize-concat-nested-namespaces): that needs C++20.
 inline namespace v1 {
 
 enum class Status {

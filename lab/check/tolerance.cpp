@@ -40,6 +40,7 @@ double steering_ppm(const Index& index, Device device, Nanos from, std::size_t p
   parts = std::min(parts, track.size() - 1);
   std::vector<double> rates;
   const auto edge = [&](std::size_t part) { return track[part * (track.size() - 1) / parts]->answer; };
+  rates.reserve(parts);
   for (std::size_t part = 0; part < parts; ++part) rates.push_back(steering_ppm(edge(part), edge(part + 1)));
   return std::ranges::any_of(rates, [](double rate) { return std::isnan(rate); }) ? kNotKnown
                                                                                   : percentile(rates, 0.5);

@@ -21,6 +21,7 @@ class Pacer {
   std::size_t settled_;
   std::size_t hands_;
   bool upward_ = true;
+  // NOLINTNEXTLINE(modernize-use-default-member-init): its first value is private to the source file.
   double stint_s_;
   double settled_rate_ = 0;
   double steps_ = 0;

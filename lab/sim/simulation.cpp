@@ -53,6 +53,7 @@ std::vector<std::unique_ptr<Station>> make_stations(const Surroundings& world) {
   }
   const std::vector<DeviceNumber> fed = anchor_devices(world.scenario);
   std::vector<std::unique_ptr<Station>> stations;
+  stations.reserve(world.scenario.devices());
   for (DeviceNumber device = 0; device < world.scenario.devices(); ++device) {
     stations.push_back(std::make_unique<Station>(
         world, device, std::binary_search(fed.begin(), fed.end(), device), disk_memory));

@@ -38,6 +38,7 @@ std::vector<GroupId> histories(const Scenario& scenario, std::size_t threads, st
   std::vector<GroupId> digests;
   const SimResult result = simulate(
       scenario, {.cores = ChattyCore::factory(kSecond / 4), .threads = threads, .region_size = region_size});
+  digests.reserve(result.outcome.answers.size());
   for (const check::AnswerRow& row : result.outcome.answers) digests.push_back(row.seen.answer.group);
   EXPECT_GT(result.outcome.extra.at("frames_collided"), 1000);
   return digests;

@@ -89,6 +89,7 @@ event = [
     const SimResult result =
         simulate(scenario, {.cores = cores, .threads = threads, .region_size = region_size});
     std::vector<BootId> digests;
+    digests.reserve(result.outcome.answers.size());
     for (const check::AnswerRow& row : result.outcome.answers) digests.push_back(row.seen.answer.boot);
     return std::pair(digests, result.outcome.extra);
   };

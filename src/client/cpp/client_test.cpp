@@ -107,6 +107,7 @@ TEST_F(ClientTest, ThePageGivesAGroupIntervalAndAnEraUnderAnyStatus) {
 TEST_F(ClientTest, ALongBatchComesBackInOrder) {
   const ScriptedDaemon daemon(folder, issue);
   std::vector<ipc::Event> events;
+  events.reserve(3'000);
   for (Nanos i = 0; i < 3'000; ++i) events.push_back({.at = ipc::Captured{{i}, 9}});
   const std::vector<Outcome> outcomes = client.stamp(events, kLong);
   ASSERT_EQ(outcomes.size(), events.size());

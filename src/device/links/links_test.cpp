@@ -193,6 +193,7 @@ TEST(Links, ParkedVehiclesDoNotKeepOutTheFixedNeighboursOfADeviceThatRestarts) {
   TestTunnel tunnel(5);
   const DeviceId first = tunnel.mine.roster->size();
   std::vector<RosterEntry> vehicles;
+  vehicles.reserve(36);
   for (DeviceId n = 0; n < 36; ++n)
     vehicles.push_back({.key = test_key(first + n).public_key, .vehicle = true});
   tunnel.mine.roster = RosterAuthority(tunnel.mine.authority, {}).enrol(*tunnel.mine.roster, vehicles);

@@ -12,6 +12,7 @@ TEST(Sweep, DevicesSpeakCloseTogetherInOrderOfDepthAndThenStayPut) {
   tunnel.run(kSettling);
   const auto slots = [&] {
     std::vector<std::int64_t> all;
+    all.reserve(tunnel.nodes.size());
     for (const auto& node : tunnel.nodes) all.push_back(node.spoken.timing.slot);
     return all;
   };

@@ -152,6 +152,7 @@ TEST(Fall, AStampFromTheFirstSecondGetsAFarCopyToo) {
   LogMesh mesh(40, 1, {}, 4);
   for (DeviceId device = 0; device < 40; ++device) mesh.start(device);
   std::vector<StampResult> issued;
+  issued.reserve(40);
   for (DeviceId device = 0; device < 40; ++device) issued.push_back(mesh.await(mesh.stamp(device)));
   mesh.run(60 * kSecond);
   for (const StampResult& result : issued) EXPECT_GT(span_of(mesh, result), 20U) << result.id;

@@ -293,6 +293,7 @@ TEST_P(Heals, SoDoesEveryStampFromASideHeading) {
   mesh.survey();
   mesh.run(30 * kSecond);
   std::vector<StampResult> issued;
+  issued.reserve(mesh.nodes.size());
   for (const LogMesh::Node& node : mesh.nodes) issued.push_back(mesh.await(mesh.stamp(node.device)));
   mesh.run(kClearWithin);
   for (const StampResult& stamp : issued) {
@@ -362,6 +363,7 @@ TEST_P(Heals, SoDoesEveryStampWhereADriveForksIntoShorterTipsAtBothEnds) {
   mesh.survey();
   mesh.run(40 * kSecond);
   std::vector<StampResult> issued;
+  issued.reserve(mesh.nodes.size());
   for (const LogMesh::Node& node : mesh.nodes) issued.push_back(mesh.await(mesh.stamp(node.device)));
   mesh.run(kClearWithin);
   for (const StampResult& stamp : issued) {
@@ -420,6 +422,7 @@ TEST_P(ClearByAFarCopy, IsNotSaidOfAWayThatMayHaveGoneRoundAnUnsurveyedLoop) {
   DrawnMine mine(GetParam(), false);
   LogMesh& mesh = mine.mesh;
   std::vector<StampResult> issued;
+  issued.reserve(mesh.nodes.size());
   for (const LogMesh::Node& node : mesh.nodes) issued.push_back(mesh.await(mesh.stamp(node.device)));
   mesh.run(kClearWithin);
   for (const LogMesh::Node& node : mesh.nodes) {

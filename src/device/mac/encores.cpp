@@ -50,7 +50,7 @@ bool Encores::add(ByteView beacon, Uptime ready, bool with_spare) {
   Bytes padded(beacon.size() + name.padding);
   std::ranges::copy(beacon, padded.begin());
   Bytes spare(size);
-  for (std::uint8_t part = 0; part < parts; ++part) {
+  for (std::uint8_t part = 0; part < static_cast<std::uint8_t>(parts); ++part) {
     const ByteView bytes = ByteView(padded).subspan(part * size, size);
     queue(part, bytes);
     mix_into(spare, bytes);

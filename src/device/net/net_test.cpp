@@ -43,6 +43,7 @@ class Relay : public testing::Test {
 
   static RosterPtr roster() {
     std::vector<RosterEntry> entries;
+    entries.reserve(5);
     for (DeviceId device = 0; device < 5; ++device)
       entries.push_back({.key = test_key(device).public_key, .gateway = device == 0});
     return open_roster(build_roster(test_key(~0U), {}, entries));

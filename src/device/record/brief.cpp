@@ -145,6 +145,7 @@ bool derive_answers(Entry& entry, const Roster& roster) {
   }
   for (Stamp& stamp : entry.stamps) {
     std::vector<PartPtr> parts;
+    parts.reserve(stamp.parts.size());
     for (const std::uint8_t part : stamp.parts) parts.push_back(opened.at(part));
     const Answer stated = stamp.answer;
     const auto [derived, problem] =

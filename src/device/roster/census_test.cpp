@@ -17,6 +17,7 @@ std::vector<DeviceId> take_census(TestMesh& mesh, std::uint64_t number,
           .or_throw<BadInput>();
   for (; !report.finished; report = mesh.at(0).census({}, mesh.now).value) mesh.run(kSecond);
   std::vector<DeviceId> alive;
+  alive.reserve(report.answers.size());
   for (const Bytes& answer : report.answers)
     alive.push_back(census_answerer(answer, number, *mesh.mine.roster).value_or(kMaxDevices));
   return alive;

@@ -158,7 +158,8 @@ Problem RosterHistory::enrol(const roster_format::Update& update) {
 
 Problem RosterHistory::change_settings(const roster_format::Update& update) {
   ++versions_.back().settings;
-  Settings& next = settings_.emplace_back(Settings(settings_.back()));
+  settings_.push_back(settings_.back());
+  Settings& next = settings_.back();
   Reader in(update.items);
   if (update.change == Change::enrol || update.change == Change::role) {
     next.has_anchors = true;

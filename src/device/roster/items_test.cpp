@@ -46,6 +46,7 @@ Sites random_sites(Random& random) {
 
 TEST_F(Fleet, EachVersionGivesTheSitesThatWereSignedByThen) {
   std::vector<RosterEntry> entries;
+  entries.reserve(first.size());
   for (DeviceId device = 0; device < first.size(); ++device) entries.push_back(entry(mine.roster, device));
   Random random(1);
   std::vector<Sites> truth{random_sites(random)};

@@ -16,6 +16,7 @@ inline KeyPair test_key(std::uint32_t number) {
 struct TestMine {
   explicit TestMine(DeviceId devices, const MineRules& rules = {}) {
     std::vector<RosterEntry> entries;
+    entries.reserve(devices);
     for (DeviceId device = 0; device < devices; ++device) entries.push_back({test_key(device).public_key});
     roster = open_roster(build_roster(authority, rules, entries));
   }

@@ -85,6 +85,7 @@ class DenseTrails {
   std::vector<Made> recent_;  ///< Those that have not been logged.
   std::optional<Interval<std::int64_t>> wanted_;
   Cause cause_ = Cause::asked;
+  // NOLINTNEXTLINE(modernize-use-default-member-init): its first value is private to the source file.
   Nanos ration_;  ///< The time that it has saved up. Each trail costs some.
   TrailCall told_;
   int turns_to_tell_ = 0;

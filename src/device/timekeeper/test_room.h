@@ -40,6 +40,7 @@ class TestRoom {
   TestRoom(DeviceId devices, DeviceId anchors, std::uint64_t seed, const MineRules& rules = {})
       : random(seed), anchors_(anchors) {
     std::vector<RosterEntry> entries;
+    entries.reserve(devices);
     for (DeviceId device = 0; device < devices; ++device)
       entries.push_back({.key = test_key(device).public_key, .anchor = device < anchors});
     roster = open_roster(build_roster(test_key(~0U), rules, entries));

@@ -14,6 +14,7 @@ class AlarmBoardTest : public testing::Test {
 
   AlarmBoardTest() {
     std::vector<RosterEntry> entries;
+    entries.reserve(kDevices);
     for (DeviceId device = 0; device < kDevices; ++device) entries.push_back({test_key(device).public_key});
     roster = open_roster(build_roster(test_key(~0U), {}, entries));
   }

@@ -69,7 +69,7 @@ class ArchiveWriter {
   HostTime looked_ = host_now();
   std::string trouble_;
   std::atomic<HostTime> progress_ = host_now();  ///< When the thread last finished a step.
-  std::atomic<MeshTime> time_{};                 ///< The device's, when it last had one.
+  std::atomic<MeshTime> time_;                   ///< The device's, when it last had one.
   // The thread's own.
   std::shared_ptr<KeptArchive> archive_;
   bool opened_ = false;

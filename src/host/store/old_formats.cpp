@@ -142,6 +142,7 @@ std::string replay_commit_log(const std::filesystem::path& log, Database& databa
   const RawFile file(log);
   const Bytes bytes = file.read(0, std::min<std::uint64_t>(file.size(), kBlocks * kPageBytes));
   std::vector<Bytes> blocks;
+  blocks.reserve(kBlocks);
   for (std::size_t number = 0; number < kBlocks; ++number) blocks.push_back(block_of(bytes, number));
   const std::uint64_t lap = lap_of(std::ranges::max(blocks, {}, lap_of));
   Changes changes;

@@ -116,6 +116,7 @@ TEST_F(StoreTest, AGroupTakesNoMoreSyncsThanOneRequest) {
   const DiskHook disk(
       [&](const DiskCall& call) { return call.kind == DiskCall::Kind::sync ? ++syncs * 0 : call.run(); });
   std::vector<DiskRequest> requests;
+  requests.reserve(50);
   for (std::uint32_t i = 0; i < 50; ++i) requests.push_back({.puts = {row(i)}});
   store->apply(requests);
   EXPECT_EQ(syncs, 4);

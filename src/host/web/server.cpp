@@ -129,7 +129,7 @@ class Server::Impl final : public httplib::Server {
 
   void close(const Held& exchange) {
     asio::error_code ignored;
-    exchange->link.close(ignored);
+    (void)exchange->link.close(ignored);
     exchange->timer.cancel();
     open_.remove(exchange);
   }
@@ -187,7 +187,7 @@ class Server::Impl final : public httplib::Server {
                         std::string().swap(exchange->reply);
                         exchange->answered = true;
                         exchange->unsent = 0;
-                        exchange->link.shutdown(tcp::socket::shutdown_send, error);
+                        (void)exchange->link.shutdown(tcp::socket::shutdown_send, error);
                         receive(exchange);
                       });
   }

@@ -262,6 +262,7 @@ class LogCheck {
     ending_.held = seq + 1;
 
     std::vector<Digest> hashes;
+    hashes.reserve(held.entries.size());
     for (const Entry& entry : held.entries) hashes.push_back(shared_.hash(entry));
     const Entry& entry = held.entries[0];
     const auto both_genuine = [&] { return shared_.genuine(entry) && (!last_ || shared_.genuine(*last_)); };

@@ -203,7 +203,7 @@ std::optional<Copy> FarHolders::note(const LogId& log, const Replicator::Outcome
   const RangeSet kept = outcome.sent & said.logs[0].held;
   if (kept != (outcome.sent & said.covers(log)) || kept.empty() != outcome.sent.empty()) return std::nullopt;
 
-  const Copy end{said.signer, Copy::Kind::far, {}, said.way, short_by(said, onward)};
+  Copy end{said.signer, Copy::Kind::far, {}, said.way, short_by(said, onward)};
   const Copy* known = find_copy(store_.state(log).copies, end);
   const RangeSet held = said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log));
   store_.note_copy(log, end.with(held));

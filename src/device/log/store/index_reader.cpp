@@ -49,6 +49,7 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
       for (const Row& row : rows) visit(row);
       return true;
     };
+    // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of what std::function owns.
     scan_rows(context_.disk, keys_under(prefix, kPageRows), visit_page,
               [this, self = shared_from_this(), then](bool whole) {
                 index_.whole = index_.whole && whole;

@@ -83,6 +83,7 @@ void note_shown(LogState& state, const std::vector<DeviceId>& holders, RangeSet:
 /// A far holder has no receipts but those of the neighbours.
 void note_shown_afar(LogState& state) {
   std::vector<Copy> shown;
+  shown.reserve(state.copies.size());
   for (const Copy& copy : state.copies) shown.push_back(copy.with(copy.shown));
   const RangeSet twice = held_twice(shown, Copy::Kind::near);
   for (Copy& copy : state.copies) {
