@@ -17,7 +17,6 @@ class NoAir final : public Air {
   bool send(Parcel /*parcel*/) override { return false; }
   void cancel(std::uint64_t /*token*/) override {}
   [[nodiscard]] std::size_t room(Priority /*priority*/) const override { return 0; }
-  void set_accepting(Priority /*priority*/, bool /*accepting*/) override {}
   void seek(std::vector<DeviceId> /*devices*/) override {}
   [[nodiscard]] std::span<const RadioPeer> peers() const override { return {}; }
   [[nodiscard]] bool can_call(DeviceId /*gateway*/) const override { return false; }

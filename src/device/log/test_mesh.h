@@ -138,7 +138,6 @@ class LogMesh {
     node.losses = node.losses_noted = 0;
     node.air.waiting.clear();
     node.air.heard.clear();
-    node.air.takes_bulk = true;
     const Log::Owner owner{node, node.air, [&node] { return node.says; },
                            [] { return std::vector<NeighbourReport>(); }, [] { return CalendarTime{}; }};
     node.log = std::make_unique<Log>(Identity{.device = device,
@@ -385,10 +384,7 @@ class LogMesh {
       if (one->since < 0) one->since = now;
       Node* to = one->parcel.to ? &nodes[*one->parcel.to] : nullptr;
       const bool gone = to != nullptr && (node.jammed || to->jammed || to->deaf || !linked(node, *to));
-      if (gone ? now - one->since < 3 * kSecond
-               : to != nullptr && (now < to->busy_until ||
-                                   (one->parcel.priority == Priority::bulk && !to->air.takes_bulk)))
-        continue;
+      if (gone ? now - one->since < 3 * kSecond : to != nullptr && now < to->busy_until) continue;
       const Parcel parcel = std::move(one->parcel);
       node.air.waiting.erase(one);
       if (!gone && !node.jammed) carry(node, to, parcel);

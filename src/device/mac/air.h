@@ -75,8 +75,6 @@ class Air {
   /// The bytes that the class would take now. An empty class takes any one message, and
   /// otherwise a few kilobytes wait in all, so make messages late.
   [[nodiscard]] virtual std::size_t room(Priority priority) const = 0;
-  /// While a class is refused, neighbours keep their parcels of it, and so their own queues push back.
-  virtual void set_accepting(Priority priority, bool accepting) = 0;
   /// These should be peers if they are in range, even in a crowd that has chosen others. It replaces the
   /// last.
   virtual void seek(std::vector<DeviceId> devices) = 0;

@@ -123,7 +123,7 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
   if (inbound.serial != piece.serial || too_long) inbound = {};
   const auto rank = static_cast<std::size_t>(piece.priority);
   const bool refused = inbound.held == 0 && inbound.ahead.empty() &&
-                       (refusing_.at(rank) || ahead > kCredit - static_cast<Nanos>(rank) * kSecond ||
+                       (ahead > kCredit - static_cast<Nanos>(rank) * kSecond ||
                         waits_for_room(piece, inbound, table, now));
 
   Taken taken{.welcome = !refused};

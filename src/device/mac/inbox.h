@@ -21,9 +21,6 @@ class Inbox {
   Inbox(const MacContext& context, bool on_battery) : context_(context), on_battery_(on_battery) {}
 
   Taken take(const PieceFrame& piece, Station& sender, NeighbourTable& table, Uptime now);
-  void set_accepting(Priority priority, bool accepting) {
-    refusing_.at(static_cast<std::size_t>(priority)) = !accepting;
-  }
 
  private:
   /// Charges the piece to its sender's ration, and returns how far ahead of that it is.
@@ -33,7 +30,6 @@ class Inbox {
 
   const MacContext& context_;
   bool on_battery_;
-  std::array<bool, kPriorities> refusing_{};
   Uptime strangers_paid_at_;  ///< Anybody can make strangers up, so they share one ration.
 };
 

@@ -41,9 +41,6 @@ class Mac final : public Air {
   [[nodiscard]] std::size_t room(Priority priority) const override { return outbox_.room(priority); }
   void seek(std::vector<DeviceId> devices) override { sought_ = std::move(devices); }
   [[nodiscard]] const std::vector<DeviceId>& sought() const { return sought_; }
-  void set_accepting(Priority priority, bool accepting) override {
-    inbox_.set_accepting(priority, accepting);
-  }
   [[nodiscard]] std::span<const RadioPeer> peers() const override;
   [[nodiscard]] bool can_call(DeviceId gateway) const override;
   [[nodiscard]] std::size_t frame_payload() const override;

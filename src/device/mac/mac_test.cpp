@@ -197,7 +197,18 @@ TEST(Mac, AnAlarmOvertakesAllButTheTime) {
 
 TEST(Mac, ARefusedClassWaitsAtItsSenderAndFillsItsQueue) {
   TestAir air(2);
-  air.nodes[1].mac.set_accepting(Priority::bulk, false);
+  // The receiver gets none of the bytes, and its answers say that it has no room.
+  air.edit = [](DeviceId /*from*/, OutgoingFrame& sent) {
+    Frame frame = decode_frame(sent.bytes);
+    if (auto* piece = std::get_if<PieceFrame>(&frame)) {
+      piece->bytes = piece->bytes.first(1);
+      piece->last = false;
+      sent.bytes = encode(*piece);
+    } else if (auto* answer = std::get_if<AnswerFrame>(&frame)) {
+      answer->refused = true;
+      sent.bytes = encode(*answer);
+    }
+  };
   int taken = 0;
   while (air.send(0, parcel_for(1, 1000, Priority::bulk))) ++taken;
   air.run(5 * kSecond);
@@ -205,7 +216,7 @@ TEST(Mac, ARefusedClassWaitsAtItsSenderAndFillsItsQueue) {
   EXPECT_LT(air.sent.size(), 30U);
   EXPECT_LT(air.nodes[0].mac.room(Priority::bulk), 1000U);
   EXPECT_EQ(air.nodes[0].mac.report().next_frame, Waiting::work_or_back_off);
-  air.nodes[1].mac.set_accepting(Priority::bulk, true);
+  air.edit = nullptr;
   air.run(5 * kSecond);
   EXPECT_EQ(std::ssize(air.nodes[1].received), taken);
 }

@@ -35,6 +35,12 @@ class Relay : public testing::Test {
     routes.hear(1, advert_of(1, 1));
   }
 
+  /// Both neighbours are still heard then.
+  void wait(Nanos span) {
+    context.enter(context.now + span);
+    for (RadioPeer& peer : air.heard) peer.heard = context.now;
+  }
+
   static Advert advert_of(std::uint64_t round, std::uint8_t hops) {
     Advert advert{.round = round, .archiving = true, .hops = hops, .link = advance({}, hops, ed25519())};
     advert.signature = ed25519().sign(test_key(0), signed_bytes(advert, ed25519()));
@@ -88,22 +94,34 @@ TEST_F(Relay, PacketsThatWaitForOneNeighbourShareAMessage) {
   EXPECT_EQ(deliver(1, true).size(), 3);
 }
 
-TEST_F(Relay, AQueueMarksRequestsAndThenRefusesMore) {
-  for (std::uint8_t serial = 0; air.takes_bulk; ++serial) {
-    ASSERT_LT(serial, 10);
+TEST_F(Relay, AQueueMarksRequestsAndThenTurnsThemBack) {
+  for (std::uint8_t serial = 0; air.waiting.size() < 2; ++serial) {
+    ASSERT_LE(serial * context.usual_bytes(), Forwarder::kMaxQueuedBytes / 2);
     take_from_3(serial, context.usual_bytes());
   }
+  const Packet failure = deliver(3, true).at(0);
+  EXPECT_EQ(failure.topic, Topic::failure);
+  EXPECT_TRUE(failure.crowded);
   EXPECT_FALSE(deliver(1, true).at(0).crowded);
-  EXPECT_TRUE(air.takes_bulk);
   deliver(1, true);
   deliver(1, true);
   EXPECT_TRUE(deliver(1, true).at(0).reply(Topic::answer).crowded);
 }
 
+TEST_F(Relay, RecordsTurnBackAtOnceWhereNobodyNearerTheGatewayIsHeard) {
+  context.enter(context.now + 5 * kSecond);
+  air.heard.back().heard = context.now;
+  take_from_3(1, 100);
+  const Packet failure = deliver(3, true).at(0);
+  EXPECT_EQ(failure.topic, Topic::failure);
+  EXPECT_FALSE(failure.crowded);
+  EXPECT_TRUE(air.waiting.empty());
+}
+
 TEST_F(Relay, AHopThatIsSlowMarksRequestsThoughNoneQueue) {
   for (const Nanos took : {20 * kSecond, kMillisecond}) {
     take_from_3(1, 100);
-    context.enter(context.now + took);
+    wait(took);
     deliver(1, true);
     take_from_3(2, 100);
     EXPECT_EQ(deliver(1, true).at(0).crowded, took > kSecond);
@@ -116,7 +134,7 @@ TEST_F(Relay, RecordsFromFarOffGoBeforeItsOwnButNotForEver) {
         {.heading = {.rule = Heading::Rule::inward}, .serial = serial, .body = Bytes(context.usual_bytes())});
   };
   own(1);
-  context.enter(context.now + 10 * kSecond);
+  wait(10 * kSecond);
   own(3);
   take_from_3(2, context.usual_bytes());
   for (const int serial : {1, 2, 3}) EXPECT_EQ(deliver(1, true).at(0).serial, serial);

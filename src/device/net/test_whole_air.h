@@ -36,9 +36,6 @@ class WholeAir final : public Air {
     return bytes == 0 ? kMaxMessageBytes : 8192 - std::min<std::size_t>(bytes, 8192);
   }
   void seek(std::vector<DeviceId> devices) override { sought = std::move(devices); }
-  void set_accepting(Priority priority, bool accepting) override {
-    if (priority == Priority::bulk) takes_bulk = accepting;
-  }
   [[nodiscard]] std::span<const RadioPeer> peers() const override { return heard; }
   [[nodiscard]] bool can_call(DeviceId gateway) const override { return gateway == overheard; }
   [[nodiscard]] std::size_t frame_payload() const override { return payload; }
@@ -53,7 +50,6 @@ class WholeAir final : public Air {
   std::vector<DeviceId> sought;
   std::size_t payload = 1000;
   Nanos byte_time = kMicrosecond;
-  bool takes_bulk = true;
 };
 
 }  // namespace meshtime

@@ -29,8 +29,18 @@ void Gateway::hurry_round() {
     round_at_ = std::min(round_at_, std::max(context_.now, rounds_.back().began + kLeastRoundGap));
 }
 
+// Relays allow a gateway one such extra round now and then.
+void Gateway::tell_at_once() {
+  if (context_.now < may_tell_at_) return;
+  may_tell_at_ = context_.now + 3 * kHealthPeriod;
+  round_at_ = context_.now;
+}
+
 void Gateway::set_archiving(bool archiving) {
-  if (std::exchange(peers.archiving, archiving) != archiving) hurry_round();
+  if (std::exchange(peers.archiving, archiving) == archiving) return;
+  hurry_round();
+  // Until they hear of it, devices send their records here in vain.
+  if (!archiving && !rounds_.empty()) tell_at_once();
 }
 
 void Gateway::on_archive_changed() {
@@ -107,11 +117,8 @@ std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std
     table.add(context_.self(), health, context_.now);
     if (health.status == Status::synchronized) date_rounds(date(), health);
     greet_peers();
-    // Alarms wait for this news. Relays allow a gateway one such extra round now and then.
-    if (peers.archiving && peers.side() != side_ && context_.now >= may_tell_side_at_) {
-      may_tell_side_at_ = context_.now + 3 * kHealthPeriod;
-      round_at_ = context_.now;
-    }
+    // Alarms wait for this news.
+    if (peers.archiving && peers.side() != side_) tell_at_once();
     peers.tell_all(table.take_news());
   }
   return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;

@@ -38,6 +38,7 @@ class Gateway {
   };
 
   void hurry_round();
+  void tell_at_once();
   void greet_peers();
   Advert begin_round(Nanos date, const Health& own);
   /// Those that began before this gateway had the time.
@@ -55,7 +56,7 @@ class Gateway {
   bool has_told_of_failure_ = false;
   Uptime round_at_;
   Uptime share_at_;
-  Uptime may_tell_side_at_;
+  Uptime may_tell_at_;
   std::uint8_t side_ = 0;  ///< As its last advert said.
 };
 

@@ -225,6 +225,17 @@ TEST(Gateway, IsACloneOnlyIfAnAdvertOfItsOwnOutbidsItASecondTime) {
   EXPECT_FALSE(cloned_after(0));
 }
 
+TEST(Gateway, TellsOfALostCableAtOnceButNotAtEachFlap) {
+  Unit unit(0, 1, roster_of(6));
+  for (const bool is_told : {true, false}) {
+    unit.gateway.set_archiving(true);
+    while (!unit.run(kSecond)) {
+    }
+    unit.gateway.set_archiving(false);
+    EXPECT_EQ(unit.run(kSecond).has_value(), is_told);
+  }
+}
+
 /// As a device reads them off the air.
 std::set<DeviceId> named_in_next_round(Unit& unit) {
   const Bytes bytes = encode_advert(unit.run(kHealthPeriod).value_or(Advert{}));
