@@ -197,12 +197,11 @@ TEST(Mac, AnAlarmOvertakesAllButTheTime) {
 
 TEST(Mac, ARefusedClassWaitsAtItsSenderAndFillsItsQueue) {
   TestAir air(2);
-  // The receiver gets none of the bytes, and its answers say that it has no room.
+  // The receiver can keep none of the pieces, and its answers say that it has no room.
   air.edit = [](DeviceId /*from*/, OutgoingFrame& sent) {
     Frame frame = decode_frame(sent.bytes);
     if (auto* piece = std::get_if<PieceFrame>(&frame)) {
-      piece->bytes = piece->bytes.first(1);
-      piece->last = false;
+      piece->index += kPiecesAhead + 1;
       sent.bytes = encode(*piece);
     } else if (auto* answer = std::get_if<AnswerFrame>(&frame)) {
       answer->refused = true;
