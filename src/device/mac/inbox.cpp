@@ -122,9 +122,9 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
       is_wanted(piece, inbound) && inbound.bytes.size() + piece.bytes.size() > kMaxMessageBytes;
   if (inbound.serial != piece.serial || too_long) inbound = {};
   const auto rank = static_cast<std::size_t>(piece.priority);
-  const bool refused = inbound.held == 0 && inbound.ahead.empty() &&
-                       (ahead > kCredit - static_cast<Nanos>(rank) * kSecond ||
-                        waits_for_room(piece, inbound, table, now));
+  const bool refused =
+      inbound.held == 0 && inbound.ahead.empty() &&
+      (ahead > kCredit - static_cast<Nanos>(rank) * kSecond || waits_for_room(piece, inbound, table, now));
 
   Taken taken{.welcome = !refused};
   if (!refused && is_wanted(piece, inbound)) {
