@@ -47,4 +47,4 @@ Two that bend or drag their lines broke no promise on one seed.
 
 ## Test
 
-`LeaseOfThree.*`, `time/parted_liars_forge_no_lease.py` and `suspects/parted_liars_forge_a_lease.py`. The lab's forger now claims a quorum too.
+`LeaseOfThree.*`, `suspects/parted_liars_forge_no_lease.py` and `suspects/parted_liars_forge_a_lease.py`. The lab's forger now claims a quorum too.
