@@ -29,12 +29,13 @@ void Bookkeeper::on_disk(DiskResult& result) {
     keys.check();
     scrubber.hurry();
   }
-  if (context.disk.has_stalled(context.now, kRecentEpoch)) pruner.drop_passed_on();
+  if (context.disk.has_stalled(context.now, kRecentEpoch)) pruner.on_stall();
   context.disk.on_result(result, context.now);
   if (store.note_held_up_written()) near.wake();
 }
 
 void Bookkeeper::on_entry(const LogId& log) {
+  ledger.note_entries(log);
   mover.wake(log);
   if (log.boot == context.boot()) return;
   near.wake();
@@ -90,7 +91,7 @@ void Bookkeeper::run_copies() {
   far_places.run();
   clearance.run();
   archive_watch.run();
-  lost_issuers.run();
+  ledger.run();
   if (network.forwarder.take_convoy()) mover.on_convoy();
   mover.run();
   keys.run();

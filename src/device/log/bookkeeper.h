@@ -3,8 +3,8 @@
 //   `issuer` signs it into an entry, which `store` syncs;
 //   `near` has two neighbours' `holder`s sign for that, and the client is answered;
 //   `mover` sends it on, through `archives` or to a far holder, as copies/debts.cpp says;
-//   `watch` and `archive_watch` learn when a copy is lost, which makes it owed again;
-//   `safety` says from all that whether it is exposed;
+//   `watch` and `archive_watch` ask again who has it;
+//   `ledger` dates their answers, and says from them whether it is exposed, and what it is owed;
 //   `pruner` erases it, once archives prove that they have it.
 //
 // All of them move entries through `replicator`.
@@ -15,7 +15,6 @@
 #include "device/log/copies/mover.h"
 #include "device/log/copies/overdue_copies.h"
 #include "device/log/copies/relapses.h"
-#include "device/log/copies/safety.h"
 #include "device/log/exchange/scrubber.h"
 #include "device/log/stamps/journal.h"
 #include "device/log/stamps/stamp_issuer.h"
@@ -41,7 +40,11 @@ class Bookkeeper {
   LogStore store;
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes, network.lifeline};
-  ArchiveWatch archive_watch{context, store, archives, [this](const LogId& log) { mover.wake(log); }};
+  FarPlaces far_places{context, store, replicator, network.surroundings};
+  Ledger ledger{context, store, network.surroundings, far_places,
+    {.on_issuer_absent = [this](const LogId& log) { archive_watch.adopt(log); },
+     .on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
+  ArchiveWatch archive_watch{context, store, archives, ledger, [this](const LogId& log) { mover.wake(log); }};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   CatchUp catch_up{context, store, restorer, network.surroundings};
   KeyBook keys{context, store};
@@ -54,23 +57,18 @@ class Bookkeeper {
       network.forwarder,
       {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
        .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
-       .on_disk_state = [this](DeviceId asker, bool dead) { lost_issuers.note_disk(asker, dead); }}};
-  FarPlaces far_places{context, store, replicator, network.surroundings};
-  Safety safety{context, store, archive_watch, far_places,
-                [this](DeviceId far) { return watch.is_in_doubt(far); }};
-  NearCopies near{context, store, replicator, network.surroundings, holder, safety};
+       .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); }}};
+  NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
-  HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings, safety};
-  Relapses relapses{context, store, replicator, safety};
-  LostIssuers lost_issuers{context, store, network.surroundings, [this](const LogId& log) { inherit(log); }};
+  HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings, ledger, archive_watch};
+  Relapses relapses{context, store, replicator, ledger};
   Mover mover{context,    store,
               replicator, network.surroundings,
               archives,   archive_watch,
-              watch,      lost_issuers,
-              safety,     [this] {
+              watch,      ledger,     [this] {
         return issuer.sign_checkpoint(); }};
-  Clearance clearance{context, watch, safety};
+  Clearance clearance{context, ledger, watch, archive_watch};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context, store, near, watch, holder, finder, [this](const Checkpoint& checkpoint) {

@@ -471,11 +471,11 @@ TEST(ArchiveDebt, ADestroyedGatewayIsMissedBehindAFallToo) {
   expect_a_gateway_to_be_missed_in(kGoneAfter, true);
 }
 
-TEST(ArchiveDebt, DISABLED_ADestroyedGatewayMakesNothingClearHalfAMinuteLater) {
+TEST(ArchiveDebt, ADestroyedGatewayMakesNothingClearHalfAMinuteLater) {
   expect_a_gateway_to_be_missed_in(kClearWithin / 2, false);
 }
 
-TEST(ArchiveDebt, DISABLED_WhatASilentGatewayHadSoonGetsAFarCopy) {
+TEST(ArchiveDebt, WhatASilentGatewayHadSoonGetsAFarCopy) {
   LogMesh mesh(26, 1, {0, 25}, 3);
   mesh.run(kClearWithin);
   const StampResult issued = mesh.await(mesh.stamp(2));

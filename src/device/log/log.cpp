@@ -55,7 +55,7 @@ struct Log::Parts {
     Health health = owner.health();
     const UplinkReport uplink = uplink_report();
     health.backlog = uplink.backlog;
-    health.exposed_for = books.mover.exposure(context.now).oldest;
+    health.exposed_for = books.ledger.exposure(context.now).oldest;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
     health.overloaded = books.issuer.is_refusing();
@@ -136,7 +136,7 @@ void Log::finish() {
   context.disk.pump(context.now, output_.disk);
   for (StampResult& result : std::exchange(context.results, {})) {
     if (const auto id = parse_stamp_id(result.id); id && id->log.device == context.self()) {
-      result.clear = parts.books.clearance.verdict({id->log, id->seq});
+      result.clear = parts.books.ledger.is_clear({id->log, id->seq});
       result.delivered = parts.books.mover.is_delivered(id->log, id->seq);
     }
     output_.stamps.push_back(std::move(result));
@@ -169,6 +169,7 @@ Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime no
     return Problem("the acknowledgement is not signed by a collector in this device's roster");
   if (const std::string error = parts.books.pruner.take_error(); !error.empty())
     return Problem("the device could not erase records: ", error);
+  parts.books.pruner.on_collector();
   // A collector learns how an erase ended by asking for it again.
   if (!parts.books.store.loaded() ||
       parts.books.pruner.is_freeing(acknowledgement.log, acknowledgement.first) ||
@@ -295,14 +296,14 @@ const net::Net& Log::network() const { return parts_->network; }
 
 bool Log::head_confirmed() const { return parts_->context.head_confirmed; }
 
-bool Log::is_clear(const LogId& log, Seq seq) const { return parts_->books.safety.is_clear({log, seq}); }
+bool Log::is_clear(const LogId& log, Seq seq) const { return parts_->books.ledger.assess(log).is_clear(seq); }
 
 UplinkReport Log::uplink_report() const { return parts_->uplink_report(); }
 
 LogReport Log::report(Uptime now) const {
   const Parts& parts = *parts_;
   const std::string_view trouble = parts.context.disk.trouble(now);
-  const Mover::Exposure exposure = parts.books.mover.exposure(now);
+  const Ledger::Exposure exposure = parts.books.ledger.exposure(now);
   LogReport report{
       .entries = parts.books.issuer.entries(),
       .copy_bytes = parts.books.store.copy_bytes(),
@@ -311,7 +312,7 @@ LogReport Log::report(Uptime now) const {
       .restoring = parts.books.restorer.busy() || (!head_confirmed() && now.ns < HolderWatch::kLongestWait),
       .disk_error = std::string(trouble.empty() ? parts.books.store.read_trouble() : trouble),
       .own_bytes = parts.books.store.own_bytes(),
-      .short_of_far_copy = exposure.owed_afar,
+      .short_of_far_copy = parts.books.mover.owed_afar(),
       .issued_short = parts.books.issuer.issued_short(),
       .in_doubt = parts.books.issuer.in_doubt(),
       .full_neighbours = parts.books.near.full_neighbours(),

@@ -1,6 +1,7 @@
 // What clients ask of a device's log, and what they get back.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -66,12 +67,18 @@ struct StampResult {
   bool urgent = false;
 };
 
-/// How much of its disk a device lends to its neighbours. Past these it declines their copies.
+/// How much of its disk a device lends to its neighbours. Past these it declines their copies. One
+/// issuer's share holds ten stamps a second for 96 hours, and leaves the others room if it lies.
 struct CopyLimits {
-  std::uint64_t bytes_per_issuer = std::uint64_t{256} << 20U;
+  std::uint64_t bytes_per_issuer = std::uint64_t{1280} << 20U;
   std::uint64_t bytes = std::uint64_t{2} << 30U;
   /// Near this size, the device's own archived entries are erased. Others never are.
   std::uint64_t own_bytes = std::uint64_t{256} << 20U;
+
+  /// Near these, archived copies are erased. The rest is kept for an outage, in which nothing can be.
+  [[nodiscard]] CopyLimits in_calm() const {
+    return {std::min(bytes_per_issuer, std::uint64_t{256} << 20U), std::min(bytes, std::uint64_t{1} << 30U), own_bytes};
+  }
 };
 
 }  // namespace meshtime

@@ -213,7 +213,7 @@ TEST_F(LateHolder, IsFreedOnlyWhileTheGatewayThatHadTheStampIsHeard) {
   }
 }
 
-TEST_F(LateHolder, DISABLED_ErasesNoLastCopyOnTheWordOfACollectorThatHasLeft) {
+TEST_F(LateHolder, ErasesNoLastCopyOnTheWordOfACollectorThatHasLeft) {
   collect_without_it({});
   EXPECT_GT(copies_once_it_is_back(), 0) << "the last copy is erased";
 }

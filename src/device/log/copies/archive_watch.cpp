@@ -12,8 +12,7 @@ constexpr std::size_t kMaxEditions = 64;
 /// A gateway can start so many reviews at once, and one more each `kNoHurry`.
 constexpr Nanos kReviewsAtOnce = 4;
 constexpr Nanos kNoHurry = 300 * kSecond;
-/// Two of a gateway's rounds.
-constexpr Nanos kMissedAfter = kHealthPeriod + net::Routes::kOverdueAfter;
+constexpr Nanos kLookEvery = 3 * kSecond;
 /// Behind so many entries, each checkpoint goes at once.
 constexpr Seq kWorthACheckpoint = 64;
 
@@ -49,12 +48,8 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
       std::ranges::any_of(editions_, [&](const auto& one) { return one.second.edition == advert.edition; });
   const auto [found, first] = editions_.try_emplace(advert.gateway, Heard{advert.edition});
   Heard& heard = found->second;
-  heard.failed = advert.archive_failed();
   // An archive that has failed is as good as silent.
-  if (!first && heard.failed) return false;
-  const bool back = std::exchange(heard.missed, false);
-  heard.gone_at = context_.now + kMissedAfter;
-  if (first || back) return back || !is_familiar;
+  if (first || advert.archive_failed()) return first && !is_familiar;
   if (heard.edition == advert.edition || heard.paid_at - context_.now > (kReviewsAtOnce - 1) * kNoHurry)
     return false;
   heard.edition = advert.edition;
@@ -62,22 +57,27 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
   return true;
 }
 
-bool ArchiveWatch::has_lost_a_gateway() {
-  bool lost = false;
-  for (auto& [gateway, heard] : editions_) {
-    if (!heard.gone_at.due(context_.now)) continue;
-    const auto counts_on_it = [device = gateway](const auto& log) {
-      return log.second.copy_at(device, Copy::Kind::archive) != nullptr;
-    };
-    const bool counted = std::ranges::any_of(store_.own_logs(), counts_on_it);
-    heard.missed = heard.missed || counted;
-    // One that still answers by cable may be lost later. Of more than two, the others then make up for it.
-    heard.gone_at = !counted                       ? context_.now + kMissedAfter
-                    : context_.has_many_gateways() ? Deadline()
-                                                   : context_.now + kGoneAfter;
-    lost = lost || counted;
+void ArchiveWatch::review_lapsed() {
+  if (context_.now < lapsed_at_) return;
+  lapsed_at_ = context_.now + kLookEvery;
+  if (archives_.first() == nullptr) return;
+  for (const auto& [log, state] : store_.logs()) {
+    const Duty duty = ledger_.duty_to(log);
+    if (duty == Duty::holder || (duty == Duty::heir && state.entrusted.empty()) || !ledger_.has_lapsed(log))
+      continue;
+    if (Watched& watched = watched_[log]; watched.survey == Watched::Survey::done) review(log);
+    look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
   }
-  return lost;
+}
+
+Uptime ArchiveWatch::ask_now(const LogId& log) {
+  if (archives_.first() == nullptr) return kLongAgo;
+  Watched& watched = watched_[log];
+  if (context_.now - watched.asked < Ledger::kArchiveWordIsFresh)
+    return watched.survey == Watched::Survey::done ? kLongAgo : watched.asked;
+  if (watched.survey == Watched::Survey::done) watched.survey = Watched::Survey::wanted;
+  look_at_ = quiet_until_ = context_.now;
+  return watched.asked = context_.now;
 }
 
 void ArchiveWatch::on_roster() {
@@ -99,13 +99,8 @@ void ArchiveWatch::on_roster() {
 
 void ArchiveWatch::on_round(const net::Advert& advert) {
   if (!store_.loaded()) return;
-  // After an outage, the gateways are not all heard again at once.
-  if (since_a_round() >= net::Routes::kOverdueAfter) {
-    for (auto& [gateway, heard] : editions_)
-      heard.gone_at = std::max<Deadline>(heard.gone_at, context_.now + net::Routes::kOverdueAfter);
-  }
-  round_at_ = context_.now;
-  const bool changed = note_edition(advert);
+  const bool is_back = ledger_.note_round(advert);
+  const bool changed = note_edition(advert) || is_back;
   if (changed || context_.now >= review_at_) {
     review_all();
     const auto holds_up_stamps = [&](const auto& log) {
@@ -114,11 +109,6 @@ void ArchiveWatch::on_round(const net::Advert& advert) {
     };
     if (std::ranges::none_of(store_.own_logs(), holds_up_stamps))
       quiet_until_ = context_.now + context_.random.below(kStartSpread);
-  }
-  for (auto& [log, unheard] : unheard_) {
-    if (context_.now < unheard.ask_at) continue;
-    unheard.ask_at = context_.now + kGoneAfter / 4;
-    review(log);
   }
   // Holders may have sent up what this device no longer has.
   if (const unsigned rounds = ++rounds_since_review_; rounds < 16 || rounds % 16 == 0) {
@@ -200,20 +190,6 @@ void ArchiveWatch::on_checkpoint(const Checkpoint& checkpoint) {
   if (!editions_.empty()) look_at_ = context_.now;
 }
 
-std::vector<Copy> ArchiveWatch::undoubted(const LogId& log) const {
-  const auto unheard = unheard_.find(log);
-  const bool some_are_silent = unheard != unheard_.end() && unheard->second.is_repeated;
-  std::vector<Copy> copies;
-  for (const Copy& copy : store_.state(log).copies) {
-    if (copy.kind < Copy::Kind::archive) continue;
-    const auto heard = editions_.find(copy.way.empty() ? copy.device : copy.way[0]);
-    if ((heard == editions_.end() || !heard->second.failed) &&
-        !(some_are_silent && net::contains(unheard->second.devices, copy.device)))
-      copies.push_back(copy);
-  }
-  return copies;
-}
-
 Deadline ArchiveWatch::takes_at(const LogId& log, bool unsurveyed) const {
   const auto found = watched_.find(log);
   // A log of this start that has never been sent is in no archive.
@@ -269,7 +245,7 @@ void ArchiveWatch::on_survey(const LogId& log, const Archives::Result& result) {
   surveying_ = false;
   look_at_ = context_.now;
   if (!result.answered) return;
-  note_unheard(log, result.fresh);
+  ledger_.note_inventory(log);
   Watched& watched = watched_[log];
   const bool more = result.until < store_.state(log).end;
   watched.page = more ? std::max(result.until, watched.page + 1) : 0;
@@ -277,33 +253,8 @@ void ArchiveWatch::on_survey(const LogId& log, const Archives::Result& result) {
   if (watched.survey == done) on_surveyed_(log);
 }
 
-void ArchiveWatch::note_unheard(const LogId& log, const std::vector<Copy>& fresh) {
-  const LogState& state = store_.state(log);
-  std::vector<Copy> silent = state.copies;
-  std::erase_if(silent, [&](const Copy& copy) {
-    return copy.kind < Copy::Kind::archive || (copy.held & state.stored).empty() ||
-           find_copy(fresh, copy) != nullptr;
-  });
-  // A holder asks only once.
-  if (!silent.empty() && log.device == context_.self()) {
-    const auto [found, first] =
-        unheard_.try_emplace(log, Unheard{context_.now, context_.now + kHealthPeriod});
-    Unheard& unheard = found->second;
-    unheard.is_repeated = !first;
-    if (first) review(log);
-    unheard.devices.clear();
-    for (const Copy& copy : silent) unheard.devices.push_back(copy.device);
-    if (context_.now - unheard.since < kGoneAfter) return;
-  }
-  unheard_.erase(log);
-  for (const Copy& copy : silent) store_.note_copy(log, copy.with(copy.held - state.stored));
-}
-
 void ArchiveWatch::run() {
-  if (since_a_round() < net::Routes::kOverdueAfter && has_lost_a_gateway()) {
-    review_all();
-    look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
-  }
+  review_lapsed();
   if (!next_timer().due(context_.now)) return;
   look_at_.clear();
   const net::Route* route = archives_.first();

@@ -4,37 +4,23 @@
 
 namespace meshtime {
 
-std::optional<bool> Clearance::verdict(const Place& place) const {
-  const bool is_clear = safety_.is_clear(place);
-  if (safety_.is_at_the_surface(place)) return is_clear;
-  const std::vector<const Copy*> copies = safety_.far_copies(place);
-  // The entry is read between the proof and the answer.
-  const auto is_proven = [&](const Copy* copy) {
-    return watch_.has_proven_within(copy->device, place.log, kProofLasts + kSecond);
-  };
-  if (is_clear && !copies.empty() && std::ranges::all_of(copies, is_proven)) return true;
-  return is_clear || safety_.has_gone_far(place) ? std::nullopt : std::optional(false);
-}
-
-std::optional<Uptime> Clearance::seek_proofs(const Place& place) {
+Uptime Clearance::seek_words(const Place& place) {
   std::optional<Uptime> asked;
-  if (safety_.is_at_the_surface(place)) return asked;
-  for (const Copy* copy : safety_.far_copies(place)) {
-    if (!watch_.has_proven_within(copy->device, place.log, kProofLasts))
-      asked = std::min(asked.value_or(context_.now), watch_.ask_to_prove(*copy, place));
-  }
-  return asked;
+  for (const Copy* copy : ledger_.awaited_proofs(place))
+    asked = std::min(asked.value_or(context_.now), holders_.ask_to_prove(*copy, place));
+  const bool needs_archives = ledger_.awaits_archives(place) && (asked || ledger_.is_clear(place) != true);
+  const Uptime of_archives = needs_archives ? archives_.ask_now(place.log) : kLongAgo;
+  return std::max(asked.value_or(kLongAgo), of_archives) + kLongestWait;
 }
 
 void Clearance::confirm(const Place& place, std::function<void()> then) {
-  const std::optional<Uptime> asked = waiting_.size() == kMaxWaiting ? std::nullopt : seek_proofs(place);
-  // A holder that is silent keeps only the first client waiting.
-  asked ? waiting_.push_back({place, std::move(then), *asked + kLongestWait}) : then();
+  const Uptime until = waiting_.size() == kMaxWaiting ? kLongAgo : seek_words(place);
+  context_.now < until ? waiting_.push_back({place, std::move(then), until}) : then();
 }
 
 void Clearance::run() {
   waiting_.remove_if([&](const Waiting& one) {
-    if (context_.now < one.until && seek_proofs(one.place)) return false;
+    if (context_.now < one.until && context_.now < seek_words(one.place)) return false;
     one.then();
     return true;
   });

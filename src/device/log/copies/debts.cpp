@@ -13,15 +13,15 @@ RangeSet alarms_past_ration(const LogStanding& log) { return log.alarms & log.st
 
 /// An accusation takes along the trails before it.
 RangeSet exposed_and_unarchived(const LogStanding& log) {
-  return unarchived(log) & (log.stream == Stream::journal ? RangeSet(0, log.exposed.end()) : log.exposed);
+  return unarchived(log) & (log.stream == Stream::journal ? RangeSet(0, log.pressing.end()) : log.pressing);
 }
-RangeSet only_on_neighbours(const LogStanding& log) { return log.exposed - log.hemmed_in - log.archived; }
-RangeSet on_one_gateways_word(const LogStanding& log) { return (log.exposed - log.hemmed_in) & log.archived; }
+RangeSet only_on_neighbours(const LogStanding& log) { return log.pressing - log.hemmed_in - log.archived; }
+RangeSet on_one_gateways_word(const LogStanding& log) { return (log.pressing - log.hemmed_in) & log.archived; }
 template <Stream stream>
 RangeSet own_backlog(const LogStanding& log) {
-  return log.own && log.stream == stream ? unarchived(log) - log.exposed : RangeSet();
+  return log.own && log.stream == stream ? unarchived(log) - log.pressing : RangeSet();
 }
-RangeSet adopted(const LogStanding& log) { return log.own ? RangeSet() : unarchived(log) - log.exposed; }
+RangeSet adopted(const LogStanding& log) { return log.own ? RangeSet() : unarchived(log) - log.pressing; }
 RangeSet in_one_archive(const LogStanding& log) {
   return log.archived - held_twice(log.state.copies, Copy::Kind::archive);
 }
@@ -65,20 +65,6 @@ const std::array<CopyRule, kCopyRuleCount> kCopyRules{{
     {To::first_archive, Priority::bulk, own_backlog<Stream::journal>, on_spare_air<after_minutes<8>, 30>},
     {To::second_archive, Priority::bulk, in_one_archive, on_spare_air<after_minutes<5>, 30>},
 }};
-
-LogStanding standing(const LogState& state, Stream stream, Duty duty, const RangeSet& far,
-                     const std::function<RangeSet(const RangeSet&)>& hemmed_in) {
-  LogStanding log{state, duty == Duty::issuer, stream, state.archived()};
-  if (duty == Duty::holder) return log;
-  const RangeSet answered_for = log.own ? state.stored : state.stored & state.entrusted;
-  log.alarms = answered_for & state.urgent;
-  const RangeSet within_a_fall = answered_for - far - state.unwritten - (state.collected - state.withdrawn) -
-                                 safely_archived(state.copies);
-  if (within_a_fall.empty()) return log;
-  log.hemmed_in = hemmed_in(within_a_fall);
-  log.exposed = within_a_fall - (log.hemmed_in & log.archived);
-  return log;
-}
 
 Debts debts(const LogStanding& log) {
   Debts owed;

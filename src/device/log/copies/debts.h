@@ -2,9 +2,8 @@
 #pragma once
 
 #include <array>
-#include <functional>
 
-#include "device/log/store/log_state.h"
+#include "device/log/copies/assess.h"
 
 namespace meshtime {
 
@@ -19,29 +18,14 @@ struct Terrain {
   bool spare = false;          ///< They have not been for a while, nor has the time been sought.
 };
 
-/// What this device is to a log.
-enum class Duty : std::uint8_t {
-  issuer,
-  heir,  ///< A witness, whose issuer is lost.
-  holder,
-};
-
 /// What the rules go by.
-struct LogStanding {
-  const LogState& state;
-  bool own = false;
-  Stream stream = Stream::stamps;
-  RangeSet archived;
-  // A mere holder cannot tell these.
-  /// One fall could take every copy, and more can be done about it. See `Safety` for what is reported.
-  RangeSet exposed;
+struct LogStanding : Need {
   RangeSet hemmed_in;  ///< They want a far copy, for which no way is long enough.
-  RangeSet alarms;
-};
+  RangeSet pressing;   ///< Those of the unspread for which more can be done.
 
-/// `far` are the places that want no far copy. `hemmed_in` picks those out of others.
-LogStanding standing(const LogState& state, Stream stream, Duty duty, const RangeSet& far,
-                     const std::function<RangeSet(const RangeSet&)>& hemmed_in);
+  LogStanding(Need need, RangeSet no_way)
+      : Need(std::move(need)), hemmed_in(std::move(no_way)), pressing(unspread - (hemmed_in & archived)) {}
+};
 
 /// Each batch costs a dozen messages, whatever it holds, so entries wait for company.
 struct Gathering {

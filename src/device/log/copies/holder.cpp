@@ -13,10 +13,6 @@ constexpr std::size_t kMaxRivals = 8;
 constexpr std::size_t kMaxSealing = 256;
 constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
 
-bool is_signed_for(const StoredEntry& entry, DeviceId holder) {
-  return std::ranges::count(entry.receipts, holder, &Receipt::holder) > 0;
-}
-
 }  // namespace
 
 bool RequestReader::is_old_neighbour(const net::Packet& packet, bool proven) {
@@ -112,10 +108,8 @@ void Holder::on_request(net::Packet packet, Uptime woke) {
   const LogId& log = task->challenge.log;
   const bool direct = task->packet.behind.size() == 1;
   drop_forged_receipts(task->entries, context_.roster());
-  // Only its issuer or a witness has an entry kept, and only an issuer in reach gets a receipt.
-  std::erase_if(task->entries, [&](const StoredEntry& entry) {
-    return log.device != asker && !is_signed_for(entry, asker);
-  });
+  std::erase_if(task->entries, [&](const StoredEntry& entry) { return !may_hand_on(entry, asker); });
+  // Only an issuer in reach gets a receipt.
   request.wants_receipt = request.wants_receipt && direct && log.device == asker &&
                           task->entries.size() == 1 && log.stream == Stream::stamps;
   if (request.wants_receipt) {
@@ -185,7 +179,7 @@ void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
     ++declined_;
     declining_until_ = context_.now + kDeclineIsNews;
   };
-  if (!context_.disk.failure(context_.now).empty() || !store_.has_room(entry.parcel, task->request.archived))
+  if (!context_.disk.failure(context_.now).empty() || !store_.has_room(entry, task->request.archived))
     return decline();
   std::vector<Receipt> receipts = entry.receipts;
   if (task->request.wants_receipt) task->receipt = receipts.emplace_back(sign_for(entry));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "device/health/health.h"
+#include "device/log/exchange/seal.h"
 
 namespace meshtime {
 namespace {
@@ -96,7 +97,7 @@ void HolderWatch::share(const Checkpoint& checkpoint) {
     replicator_.start({.heading = net::Heading::to(copy.device),
                        .log = checkpoint.log,
                        .request = {.checkpoint = encode_checkpoint(checkpoint),
-                                   .clear_before = safety_.first_owed(checkpoint.log)},
+                                   .clear_before = ledger_.assess(checkpoint.log).first_owed},
                        .patience = 20 * kSecond},
                       [](const Replicator::Outcome&) {});
   }
@@ -128,22 +129,10 @@ Uptime HolderWatch::ask_to_prove(const Copy& far, const Place& place) {
   return look_at_ = context_.now;
 }
 
-bool HolderWatch::has_proven_within(DeviceId far_holder, const LogId& log, Nanos span) const {
-  const auto found = contacts_.find({Copy::Kind::far, far_holder});
-  return found != contacts_.end() && found->second.proven_log == log &&
-         found->second.proven >= context_.now - span;
-}
-
 void HolderWatch::put_on_trial(const Copy& far, const Place& place) {
   ask_to_prove(far, place);
   if (const auto found = contacts_.find({far.kind, far.device}); found != contacts_.end())
-    found->second.on_trial = found->second.to_check = true;
-}
-
-bool HolderWatch::is_in_doubt(DeviceId far_holder) const {
-  const auto found = contacts_.find({Copy::Kind::far, far_holder});
-  if (found == contacts_.end()) return listed_ && !context_.is_vehicle(context_.self());
-  return found->second.silences > 0 || found->second.on_trial || found->second.failed;
+    ledger_.audit_of(far.device).on_trial = found->second.to_check = true;
 }
 
 Nanos HolderWatch::known_for(DeviceId neighbour) const {
@@ -190,7 +179,10 @@ bool HolderWatch::holds_any(const Key& key) const {
 RangeSet HolderWatch::spared_of(const Acknowledgement& notice, const Key& holder) const {
   const LogState& state = store_.state(notice.log);
   const bool is_fresh = context_.now < fresh_until_ && net::contains(just_collected_, notice.last);
-  const RangeSet freed = safety_.still_collected(notice.log, is_fresh) - state.lost -
+  // While the archives are being asked, their last word may be out of date.
+  const Uptime since = !archives_.takes_at(notice.log, false).is_set() ? context_.now + kSecond
+                       : context_.now - (is_fresh ? Ledger::kWordLasts : 2 * kRecentEpoch);
+  const RangeSet freed = freeable_at_holders(state, since, is_fresh) - state.lost -
                          state.spared_at(holder.second, holder.first);
   RangeSet spared = RangeSet(notice.first, notice.end) - freed;
   if (spared.ranges().size() > kMaxStatedRanges)
@@ -256,7 +248,7 @@ void HolderWatch::add_holder(const Copy& copy) {
       notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2);
   if (Contact* contact = add(key, copy.way, now + wait)) {
     contact->check_at = listed_ ? now + kFirstCheckAfter : next_check();
-    contact->on_trial = listed_;
+    ledger_.audit_of(copy.device).on_trial = listed_;
   }
 }
 
@@ -280,11 +272,12 @@ void HolderWatch::list_contacts() {
     auto& [key, contact] = *known;
     if (key.first != kNear && now >= contact.check_at) {
       contact.check_at = next_check();
-      contact.to_check = contact.to_check || !contact.proven || !context_.on_battery() ||
+      contact.to_check = contact.to_check || ledger_.audit_of(key.second).proven == kLongAgo || !context_.on_battery() ||
                          now >= watched_until_ || now - contact.checked >= kCheckWatchedOnBattery;
     }
     if (!is_gone(key, contact)) continue;
     if (!vehicle || (key.first == kNear && is_parked_since(contact.in_reach))) give_up(key);
+    if (key.first != kNear) ledger_.end_audit(key.second);
     contacts_.erase(known);
   }
   if (!vehicle) remember_neighbours();
@@ -424,7 +417,13 @@ void HolderWatch::on_silence(const Key& key) {
   contact.ask_at = context_.now;
   contact.not_before =
       context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
-  if (++contact.silences == (key.first == kNear ? kMostSilences : kMostFarSilences)) give_up(key);
+  set_silences(key, contact.silences + 1);
+  if (contact.silences == (key.first == kNear ? kMostSilences : kMostFarSilences)) give_up(key);
+}
+
+void HolderWatch::set_silences(const Key& key, int silences) {
+  contacts_.at(key).silences = silences;
+  if (key.first != kNear) ledger_.audit_of(key.second).silent = silences > 0;
 }
 
 void HolderWatch::check(const Key& key, Contact& contact) {
@@ -433,7 +432,7 @@ void HolderWatch::check(const Key& key, Contact& contact) {
   const std::optional<Place> place =
       contact.to_prove ? std::exchange(contact.to_prove, std::nullopt) : any_that_depends_on(key.second);
   // On crowded air, the trial waits if one archive has all that it holds.
-  contact.on_trial = contact.on_trial && (place || replicator_.is_crowded());
+  if (!place && !replicator_.is_crowded()) ledger_.audit_of(key.second).on_trial = false;
   if (!place) return;
   contact.asking = true;
   store_.load(place->log, {place->seq, place->seq + 1}, Check::signature,
@@ -458,14 +457,12 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       look_at_ = context_.now;
                       const Statement* said = outcome.by(key.second);
                       if (said == nullptr) return on_silence(key);
-                      contact.silences = 0;
+                      set_silences(key, 0);
                       // A neighbour sends the entry itself.
                       const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
                                                                    outcome.supplied[0].parcel.seq == seq);
-                      contact.proven = proven ? std::optional(context_.now) : std::nullopt;
-                      contact.proven_log = log;
-                      contact.on_trial = !proven;
-                      const bool failed_before = std::exchange(contact.failed, !proven);
+const bool failed_before = std::exchange(ledger_.audit_of(key.second),
+ {.on_trial = !proven, .failed = !proven, .proven = proven ? context_.now : kLongAgo, .proven_log = log}).failed;
                       // One that has lost anything is asked about all its logs.
                       if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
                       if (proven) return;
@@ -510,7 +507,7 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   const Acknowledgement* told = inventory ? nullptr : notice_for(key);
   const bool lost = note_holdings(key, statement, inventory);
   if (inventory && key.first == kNear) restorer_.note(statement);
-  contact.silences = 0;
+  set_silences(key, 0);
   contact.losses = lost ? contact.losses + 1 : contact.page ? contact.losses : 0;
   const bool more = inventory && statement.until && statement.until->log.device == context_.self() &&
                     *statement.until > contact.page.value_or(Place{});

@@ -2,7 +2,7 @@
 // a receipt only shows that a copy existed once.
 #pragma once
 
-#include "device/log/copies/safety.h"
+#include "device/log/copies/archive_watch.h"
 #include "device/log/keys/catch_up.h"
 #include "device/net/routes.h"
 
@@ -23,14 +23,14 @@ class HolderWatch {
   static constexpr std::size_t kMaxContacts = 256;
 
   HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
-              CatchUp& catch_up, net::Surroundings& surroundings, const Safety& safety)
+              CatchUp& catch_up, net::Surroundings& surroundings, Ledger& ledger, const ArchiveWatch& archives)
       : context_(context),
         store_(store),
         replicator_(replicator),
         restorer_(restorer),
         catch_up_(catch_up),
         surroundings_(surroundings),
-        safety_(safety) {}
+        ledger_(ledger), archives_(archives) {}
 
   /// The neighbour may have lost copies, or has failed to supply what it said that it has.
   void doubt(DeviceId neighbour);
@@ -56,12 +56,8 @@ class HolderWatch {
   [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
   /// Has a far holder prove this entry, unless it is being asked already. Returns since when it has been.
   Uptime ask_to_prove(const Copy& far, const Place& place);
-  /// With a proof it says what it has of that log, and of no other.
-  [[nodiscard]] bool has_proven_within(DeviceId far_holder, const LogId& log, Nanos span) const;
   /// It is asked to prove the entry, and is in doubt until it has answered.
   void put_on_trial(const Copy& far, const Place& place);
-  /// It has left the last question unanswered, or is on trial, as each new one is.
-  [[nodiscard]] bool is_in_doubt(DeviceId far_holder) const;
   /// It has claimed an entry that it could not prove.
   [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
     return net::contains(distrusted_, far_holder);
@@ -88,12 +84,8 @@ class HolderWatch {
     bool from_disk = false;  ///< The disk named it at the start.
     Uptime check_at;         ///< When a far holder is next asked, if entries depend on it.
     bool to_check = false;
-    bool on_trial = false;  ///< Until its next check has ended.
-    bool failed = false;    ///< Its last answer to a check was no proof.
     Uptime checked;
     std::optional<Place> to_prove;  ///< In place of one by chance.
-    std::optional<Uptime> proven;
-    LogId proven_log;
     std::optional<Place> page;  ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
     /// Once for each notice that it was told of in vain. It keeps copies that it cannot link to a
@@ -126,6 +118,7 @@ class HolderWatch {
   void check(const Key& key, Contact& contact);
   void ask_for_proof(const Key& key, const OpenedEntry& entry);
   void on_silence(const Key& key);
+  void set_silences(const Key& key, int silences);
   [[nodiscard]] bool can_reach(const Key& key, const Contact& contact) const;
   void on_answer(const Key& key, const Statement& statement, bool inventory);
   /// True if the holder has lost entries that are still needed.
@@ -148,7 +141,8 @@ class HolderWatch {
   Restorer& restorer_;
   CatchUp& catch_up_;
   net::Surroundings& surroundings_;
-  const Safety& safety_;
+  Ledger& ledger_;
+  const ArchiveWatch& archives_;
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
   Uptime looked_at_;

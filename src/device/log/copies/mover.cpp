@@ -39,36 +39,19 @@ Terrain Mover::terrain() const {
 }
 
 LogStanding Mover::standing_of(const LogId& log) const {
-  const LogState& state = store_.state(log);
-  const Duty duty = log.device == context_.self() ? Duty::issuer
-                    : lost_.since(log.device)     ? Duty::heir
-                                                  : Duty::holder;
-  return standing(state, log.stream, duty,
-                  context_.is_small_mine() ? state.far | state.archived() : state.far,
-                  [&](const RangeSet& places) { return far_.hemmed_in(log, places); });
+  Need need = ledger_.assess(log);
+  RangeSet hemmed_in = need.unspread.empty() ? RangeSet() : far_.hemmed_in(log, need.unspread);
+  return {std::move(need), std::move(hemmed_in)};
 }
 
-// Nothing says how old an entry of another start is, so it is taken to be overdue.
-Uptime Mover::birth_of(const LogId& log, Seq seq) const {
-  return is_current(log) ? births_[static_cast<std::size_t>(log.stream)].of(seq, context_.now)
-                         : lost_.since(log.device).value_or(started_ - kClearWithin);
-}
-
-Mover::Exposure Mover::exposure(Uptime now) const {
-  Exposure all;
+std::uint64_t Mover::owed_afar() const {
+  std::uint64_t count = 0;
   for (const auto& [log, state] : store_.logs()) {
-    if (log.stream != Stream::stamps || (log.device != context_.self() && !lost_.since(log.device))) continue;
-    const RangeSet places = safety_.exposed(log);
-    if (places.empty()) continue;
-    all.entries += places.count();
-    // An heir cannot tell how long an entry was exposed before its issuer was lost.
-    const Nanos before = log.device == context_.self() ? 0 : kClearWithin;
-    all.oldest = std::max(all.oldest, now - birth_of(log, places.first()) + before);
-    if (!surroundings_.knows_places()) continue;
+    if (log.stream != Stream::stamps || ledger_.duty_to(log) == Duty::holder) continue;
     const LogStanding stands = standing_of(log);
-    all.owed_afar += (stands.exposed - stands.hemmed_in).count();
+    count += (stands.unspread - stands.hemmed_in).count();
   }
-  return all;
+  return surroundings_.knows_places() ? count : 0;
 }
 
 RangeSet Mover::at_one_gateway(const LogState& state) const {
@@ -100,8 +83,6 @@ void Mover::on_roster() {
 }
 
 void Mover::wake(const LogId& log) {
-  if (is_current(log))
-    births_[static_cast<std::size_t>(log.stream)].note(store_.state(log).end, context_.now);
   indebted_.try_emplace(log);
   look_at_ = context_.now;
 }
@@ -194,7 +175,7 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
       gates.alarms = gates.by_lifeline = {};
     // A gateway that lacks it may be out of reach only for now.
     RangeSet recent = context_.has_two_gateways() ? taken : RangeSet();
-    while (!recent.empty() && context_.now - birth_of(log, recent.first()) >= kGoneAfter)
+    while (!recent.empty() && context_.now - ledger_.birth_of(log, recent.first()) >= kGoneAfter)
       recent.remove({0, recent.first() + 1});
     taken = taken - recent;
     if (archives_.lacking(state, taken).empty()) store_.end_urgency(log, taken);
@@ -270,7 +251,7 @@ RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gatheri
   const Uptime at =
       gathering.joins && convoy_at_ == context_.now
           ? gate.shut_until - gathering.every / 2
-          : std::max(birth_of(log, waiting.first) + gathering.first / 100 * share_, gate.shut_until);
+          : std::max(ledger_.birth_of(log, waiting.first) + gathering.first / 100 * share_, gate.shut_until);
   if (context_.now < at) {
     look_at_.no_later_than(at);
     // A batch that goes anyway is filled.
@@ -308,7 +289,7 @@ Replicator::Job Mover::job_for(const CopyRule& rule, const Debt& debt, std::size
           .log = debt.log,
           .owed = debt.places,
           .bytes = bytes,
-          .age = context_.now - birth_of(debt.log, debt.places.first())};
+          .age = context_.now - ledger_.birth_of(debt.log, debt.places.first())};
 }
 
 void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
@@ -353,7 +334,7 @@ std::pair<Mover::Alarms*, const net::Route*> Mover::next_to_show(const LogId& lo
 }
 
 void Mover::call_for(const LogId& log, const RangeSet& places) {
-  if (context_.now - birth_of(log, places.end() - 1) >= net::Lifeline::kNeededFor ||
+  if (context_.now - ledger_.birth_of(log, places.end() - 1) >= net::Lifeline::kNeededFor ||
       (places - store_.state(log).archived()).empty())
     return;
   archives_.call();
@@ -362,7 +343,7 @@ void Mover::call_for(const LogId& log, const RangeSet& places) {
 
 void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
   Gates& gates = indebted_[whole.log];
-  const Nanos age = context_.now - birth_of(whole.log, whole.places.end() - 1);
+  const Nanos age = context_.now - ledger_.birth_of(whole.log, whole.places.end() - 1);
   const bool has_failed = archives_.lifeline() != nullptr
                               ? gates.by_lifeline.turn > 0
                               : gates.alarms.turn > 0 || archives_.first() == nullptr;
@@ -439,7 +420,7 @@ void Mover::on_upload(const LogId& log, const Archives::Result& result) {
   if (!result.refused || !result.is_spare) return;
   // A second copy that is refused must hold up nothing else.
   indebted_[log].by_rule.back() = {0, context_.now + kCopyRules.back().gathering(terrain()).every};
-  if (log.device == context_.self() || lost_.since(log.device)) return;
+  if (ledger_.duty_to(log) != Duty::holder) return;
   watch_.release(log);
   indebted_.erase(log);
 }

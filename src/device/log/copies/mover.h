@@ -2,10 +2,8 @@
 #pragma once
 
 #include "device/log/copies/archive_watch.h"
-#include "device/log/copies/births.h"
 #include "device/log/copies/debts.h"
 #include "device/log/copies/far_holders.h"
-#include "device/log/copies/lost_issuers.h"
 
 namespace meshtime {
 
@@ -13,24 +11,15 @@ namespace meshtime {
 /// queues.
 class Mover {
  public:
-  /// Of the device's own entries of stamps, and those of lost issuers.
-  struct Exposure {
-    std::uint64_t entries = 0;
-    Nanos oldest = 0;
-    std::uint64_t owed_afar = 0;  ///< Those of them that a far copy could yet help.
-  };
-
   Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const LostIssuers& lost,
-        const Safety& safety, std::function<Checkpoint()> sign_checkpoint)
+        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
         archives_(archives),
         watch_(archive_watch),
-        lost_(lost),
-        safety_(safety),
+        ledger_(ledger),
         sign_checkpoint_(std::move(sign_checkpoint)),
         far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
 
@@ -48,7 +37,8 @@ class Mover {
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 
-  [[nodiscard]] Exposure exposure(Uptime now) const;
+  /// The exposed entries of stamps that a far copy could yet help.
+  [[nodiscard]] std::uint64_t owed_afar() const;
   /// Whether an archive has an entry. One gateway may be cut off from the surface, so an alarm must also have
   /// reached a second, and each piece of a cut cable, unless that does not answer or is out of reach.
   [[nodiscard]] bool is_delivered(const LogId& log, Seq seq) const;
@@ -90,7 +80,6 @@ class Mover {
   [[nodiscard]] bool is_current(const LogId& log) const {
     return log.device == context_.self() && log.boot == context_.boot();
   }
-  [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
   /// The alarms that have yet to reach a second gateway, if the roster has one.
   [[nodiscard]] RangeSet at_one_gateway(const LogState& state) const;
   /// Adds what is due of a log. False if nothing is owed, now or later.
@@ -123,13 +112,10 @@ class Mover {
   const net::Surroundings& surroundings_;
   Archives& archives_;
   ArchiveWatch& watch_;
-  const LostIssuers& lost_;
-  const Safety& safety_;
+  const Ledger& ledger_;
   std::function<Checkpoint()> sign_checkpoint_;
-  std::array<Births, 2> births_;  ///< Of this start's logs, by stream.
   FarHolders far_;
   std::map<LogId, Gates> indebted_;
-  Uptime started_ = context_.now;
   /// Of each wait, in percent. Devices that felt the same blast must not all send at the same instant.
   Nanos share_ = 75 + context_.random.below(26);
   std::optional<Checkpoint> checkpoint_;

@@ -206,7 +206,7 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
   asked->at = context_.now;
   const LogId& log = flight->open.parcel.log;
   const bool is_current = log.boot == context_.boot();
-  const Seq clear = safety_.first_owed(log);
+  const Seq clear = ledger_.assess(log).first_owed;
   asked->ticket = replicator_.start(
       {.heading = net::Heading::to(holder),
        .priority = flight->priority == Priority::stamps && goes_first(flight->open.entry) ? Priority::alarms

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "device/log/copies/holder.h"
-#include "device/log/copies/safety.h"
+#include "device/log/copies/ledger.h"
 #include "device/log/exchange/replicator.h"
 
 namespace meshtime {
@@ -29,13 +29,13 @@ class NearCopies {
   using Settled = std::function<void(const OpenedEntry& open, const Copied& copied)>;
 
   NearCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-             const Holder& holder, const Safety& safety)
+             const Holder& holder, const Ledger& ledger)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
         holder_(holder),
-        safety_(safety) {}
+        ledger_(ledger) {}
 
   /// For an entry that a client waits for. All who wait for one entry share one attempt. `done` is called
   /// once, and never from within this.
@@ -121,7 +121,7 @@ class NearCopies {
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
   const Holder& holder_;
-  const Safety& safety_;
+  const Ledger& ledger_;
   std::map<DeviceId, Record> records_;
   Flights flights_;  ///< Alarms first, then the oldest, and last one in the background.
   Deadline look_at_;

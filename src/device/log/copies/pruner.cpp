@@ -71,14 +71,13 @@ bool Pruner::free_collected(const Acknowledgement& acknowledgement) {
   store_.note_collected(acknowledgement, places);
   // The collector cannot have receipts that came after it began to read, or have yet to come.
   const LogState& state = store_.state(log);
-  add({log, places - state.awaited - state.uncollected});
+  add({log, places - state.awaited - state.uncollected, context_.now + kWordLasts, {}, true});
   return true;
 }
 
 bool Pruner::free_copies(const Acknowledgement& acknowledgement, const RangeSet& spared,
                          std::function<void()> done) {
-  following_is_void_ = following_is_void_ && !following_.empty();
-  if (!following_.insert(acknowledgement.log).second) return false;
+  if (!following_.emplace(acknowledgement.log, context_.now + kWordLasts).second) return false;
   follow_links(acknowledgement, spared, acknowledgement.end, acknowledgement.last, std::move(done));
   return true;
 }
@@ -90,10 +89,11 @@ void Pruner::follow_links(const Acknowledgement& acknowledgement, const RangeSet
                   Seq /*seq*/, const std::optional<StoredEntry>& stored) mutable {
     const LogId log = same.log;
     const bool is_linked = stored && stored->parcel.hash == hash;
-    if (is_linked && end - 1 > same.first && !following_is_void_)
+    const Uptime until = following_.at(log);
+    if (is_linked && end - 1 > same.first && context_.now < until)
       return follow_links(same, spared, end - 1, stored->entry.previous, std::move(done));
     following_.erase(log);
-    if (following_is_void_) return done();
+    if (context_.now >= until) return done();
     if (stored && !is_linked && !store_.state(log).collected.contains(end - 1)) {
       store_.owe_archives(log, {end - 1, end});
       watch_.adopt(log);
@@ -102,16 +102,22 @@ void Pruner::follow_links(const Acknowledgement& acknowledgement, const RangeSet
     if (!linked.empty()) store_.note_collected(same, linked);
     if (queue_.size() >= kMaxQueued) return done();
     const LogState& state = store_.state(log);
-    add({log, (state.collected & RangeSet(same.first, same.end)) - spared - state.awaited - state.uncollected,
+    add({log, (state.collected & RangeSet(same.first, same.end)) - spared - state.awaited - state.uncollected, until,
          std::move(done)});
   };
   store_.load(acknowledgement.log, {end - 1, end}, Check::none, std::move(step));
 }
 
-void Pruner::drop_passed_on() {
-  following_is_void_ = true;
+void Pruner::on_collector() {
   for (Job& job : queue_) {
-    if (job.done) job.places = {};
+    if (job.is_collectors) job.until = context_.now + kWordLasts;
+  }
+}
+
+void Pruner::on_stall() {
+  for (auto& [log, until] : following_) until = context_.now;
+  for (Job& job : queue_) {
+    if (!job.is_collectors) job.until = context_.now;
   }
 }
 
@@ -155,8 +161,8 @@ void Pruner::survey(const LogId& log, RangeSet::Range span) {
         for (const auto& [seq, signature] : here) compared.add({seq, seq + 1});
         surveying_ = archives_.survey(
             log, span, compared,
-            [this, log, asked, compared, here = std::move(here)](const Archives::Result& result) {
-              on_survey(log, asked, result, safely_archived(with_the_same(log, here, compared, result)));
+            [this, log, asked, compared, here = std::move(here), until = context_.now + kWordLasts](const Archives::Result& result) {
+              on_survey(log, asked, result, safely_archived(with_the_same(log, here, compared, result)), until);
             });
       });
 }
@@ -181,13 +187,13 @@ std::vector<Copy> Pruner::with_the_same(const LogId& log, const EntrySignatures&
 }
 
 void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result,
-                       const RangeSet& proven) {
+                       const RangeSet& proven, Uptime until) {
   surveying_ = false;
   const LogState& state = store_.state(log);
   const RangeSet safe = safely_archived(result.fresh);
   const RangeSet going = (proven & asked) - state.awaited - state.unwritten - state.bettered;
   if (!going.empty() && log.device != context_.self()) made_room_until_ = context_.now + kMadeRoomLasts;
-  if (!going.empty()) add({log, going});
+  if (!going.empty()) add({log, going, until});
   // Next comes whatever else the archives have. Failing that it rests, and starts again from the oldest.
   Turn& turn = turns_[log];
   const RangeSet unstated(result.until, kMaxSeq + 1);
@@ -234,6 +240,7 @@ void Pruner::read_block(Seq first) {
 
 void Pruner::erase_block(Seq first, std::uint64_t last_put, DiskResult& block) {
   Job& job = queue_.front();
+  if (context_.now >= job.until) return end();
   job.from = first + kBlockEntries;
   if (block.rows.size() != 2) {
     // A bad page waits for the room that the other blocks make.
@@ -259,7 +266,7 @@ void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::
   const bool alone = rows.empty();
   context_.disk.write_alone(keys, std::move(rows),
                             [this, keys, log, places, bytes, alone](DiskResult& result) {
-                              if (!result.error.empty() && !alone) return erase(keys, places, bytes, false);
+                              if (!result.error.empty() && !alone && context_.now < queue_.front().until) return erase(keys, places, bytes, false);
                               const bool done = result.error.empty();
                               if (done || !result.skipped_rows) error_ = result.error;
                               store_.note_erased(log, done ? places : RangeSet(), done ? bytes : 0);

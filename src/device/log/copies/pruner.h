@@ -10,10 +10,12 @@
 namespace meshtime {
 
 /// It erases only on a collector's signature, or on what the archives say in answer to a question that it has
-/// just put. Nothing that is kept on the disk can make it erase.
+/// just put. Nothing that is kept on the disk can make it erase, and each word allows it only for a while.
 class Pruner {
  public:
   static constexpr std::size_t kMaxQueued = 1024;
+  /// From the question that an archive has answered, or from when a collector last spoke.
+  static constexpr Nanos kWordLasts = 60 * kSecond;
 
   Pruner(Context& context, LogStore& store, Archives& archives, ArchiveWatch& watch, KeyBook& keys)
       : context_(context), store_(store), archives_(archives), watch_(watch), keys_(keys) {}
@@ -26,8 +28,10 @@ class Pruner {
   /// the entries that its last one links to are erased.
   bool free_copies(const Acknowledgement& acknowledgement, const RangeSet& spared,
                    std::function<void()> done);
-  /// The disk has stalled, so those may be void by now. Their issuers tell again what still holds.
-  void drop_passed_on();
+  /// A collector is still here, and waits for what it has freed.
+  void on_collector();
+  /// The disk has stalled, so what others have said may be void by now. They are asked, or tell, again.
+  void on_stall();
   /// If the disk is full or a limit is near, asks the archives about the oldest entries, and erases those
   /// that two of them have.
   void free_if_needed();
@@ -40,7 +44,9 @@ class Pruner {
   struct Job {
     LogId log;
     RangeSet places;
+    Uptime until;                ///< Nothing is erased from then on.
     std::function<void()> done;  ///< Only of one that was passed on.
+    bool is_collectors = false;  ///< It has the collector's own word.
     Seq from = 0;
   };
 
@@ -61,7 +67,7 @@ class Pruner {
   std::vector<Copy> with_the_same(const LogId& log, const EntrySignatures& here, const RangeSet& compared,
                                   const Archives::Result& result);
   void on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result,
-                 const RangeSet& proven);
+                 const RangeSet& proven, Uptime until);
   void follow_links(const Acknowledgement& acknowledgement, const RangeSet& spared, Seq end,
                     const Digest& hash, std::function<void()> done);
   void add(Job job);
@@ -79,8 +85,7 @@ class Pruner {
   ArchiveWatch& watch_;
   KeyBook& keys_;
   std::map<LogId, Turn> turns_;
-  std::set<LogId> following_;  ///< Their links.
-  bool following_is_void_ = false;
+  std::map<LogId, Uptime> following_;  ///< Their links, and until when.
   bool surveying_ = false;
   std::list<Job> queue_;  ///< The first is being worked on.
   Uptime look_at_;

@@ -16,7 +16,7 @@ void Relapses::run() {
   int left = replicator_.is_crowded() ? 0 : kMostToldAtOnce;
   for (const auto& [log, state] : store_.own_logs()) {
     if (log.stream != Stream::stamps) continue;
-    const Seq owed = safety_.first_owed(log);
+    const Seq owed = ledger_.assess(log).first_owed;
     const bool is_current = log.boot == context_.boot();
     auto watched = std::ranges::find(watched_, log, &Watched::log);
     if (watched == watched_.end()) {

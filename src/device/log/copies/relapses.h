@@ -1,7 +1,7 @@
 // Tells an issuer's holders when entries that it has called clear are exposed again.
 #pragma once
 
-#include "device/log/copies/safety.h"
+#include "device/log/copies/ledger.h"
 #include "device/log/exchange/replicator.h"
 
 namespace meshtime {
@@ -9,8 +9,8 @@ namespace meshtime {
 /// Otherwise nobody would owe those entries if the issuer were lost before it had them clear once more.
 class Relapses {
  public:
-  Relapses(Context& context, const LogStore& store, Replicator& replicator, const Safety& safety)
-      : context_(context), store_(store), replicator_(replicator), safety_(safety) {}
+  Relapses(Context& context, const LogStore& store, Replicator& replicator, const Ledger& ledger)
+      : context_(context), store_(store), replicator_(replicator), ledger_(ledger) {}
 
   /// About once a second.
   void run();
@@ -35,7 +35,7 @@ class Relapses {
   Context& context_;
   const LogStore& store_;
   Replicator& replicator_;
-  const Safety& safety_;
+  const Ledger& ledger_;
   std::vector<Watched> watched_;
   Uptime look_at_;
 };

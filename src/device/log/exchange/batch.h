@@ -63,4 +63,12 @@ std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thr
 /// Checks each signature once, however many receipts share it.
 void drop_forged_receipts(std::vector<StoredEntry>& entries, const Roster& roster);
 
+inline bool is_signed_for(const StoredEntry& entry, DeviceId holder) {
+  return std::ranges::count(entry.receipts, holder, &Receipt::holder) > 0;
+}
+/// Only its issuer or a witness has another device keep an entry.
+inline bool may_hand_on(const StoredEntry& entry, DeviceId sender) {
+  return entry.parcel.log.device == sender || is_signed_for(entry, sender);
+}
+
 }  // namespace meshtime

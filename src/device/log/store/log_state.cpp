@@ -60,27 +60,27 @@ RangeSet only_stopped_short(const std::vector<Copy>& copies) {
 
 }  // namespace
 
-RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind) {
+RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind, Uptime since) {
   RangeSet once;
   for (const Copy& copy : copies) {
-    if (copy.kind == kind) once = once | copy.held;
+    if (copy.kind == kind && copy.said >= since) once = once | copy.held;
   }
   return once;
 }
 
-RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind) {
+RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind, Uptime since) {
   RangeSet once;
   RangeSet twice;
   for (const Copy& copy : copies) {
-    if (copy.kind != kind) continue;
+    if (copy.kind != kind || copy.said < since) continue;
     twice = twice | (once & copy.held);
     once = once | copy.held;
   }
   return twice;
 }
 
-RangeSet safely_archived(std::span<const Copy> copies) {
-  return held_twice(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);
+RangeSet safely_archived(std::span<const Copy> copies, Uptime since) {
+  return held_twice(copies, Copy::Kind::archive, since) | held_once(copies, Copy::Kind::collector, since);
 }
 
 const Copy* find_copy(std::span<const Copy> copies, const Copy& like) {

@@ -7,6 +7,8 @@
 
 namespace meshtime {
 
+inline constexpr Uptime kLongAgo{INT64_MIN / 2};
+
 /// What another device last said that it has of a log.
 struct Copy {
   enum class Kind : std::uint8_t { near, far, archive, collector };
@@ -17,6 +19,9 @@ struct Copy {
   net::Path way;  ///< To a far holder, which is its last device; or the gateway that has a collector's key.
   std::size_t short_by = 0;  ///< How much further that way should have led.
   RangeSet shown;            ///< The `spared` places for which this disk has that holder's receipt.
+  // These two are kept for archives, and are not saved. So after a start, each word dates from then.
+  Uptime said;                           ///< When it last vouched for this, or a gateway did on its behalf.
+  std::optional<std::uint16_t> edition;  ///< Of the gateway through which it spoke.
 
   /// Gateways may share a collector's key, and each speaks of its own archive.
   [[nodiscard]] bool is_at(const Copy& other) const {
@@ -25,7 +30,7 @@ struct Copy {
   [[nodiscard]] bool stopped_short() const { return kind == Kind::far && short_by > 0 && !way.empty(); }
   /// The same holder, with these places.
   [[nodiscard]] Copy with(RangeSet places) const {
-    return {device, kind, std::move(places), way, short_by, shown};
+    return {device, kind, std::move(places), way, short_by, shown, said, edition};
   }
 };
 
@@ -34,11 +39,12 @@ inline constexpr std::size_t kMaxNotices = 16;
 
 /// Null if none of these is at the same holder.
 const Copy* find_copy(std::span<const Copy> copies, const Copy& like);
-/// The places that at least one of these copies of a kind has, and those that two have.
-RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind);
-RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind);
+/// The places that at least one of these copies of a kind has, and those that two have. Only words
+/// from `since` on count.
+RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind, Uptime since = kLongAgo);
+RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind, Uptime since = kLongAgo);
 /// The places that two gateways have, or a collector.
-RangeSet safely_archived(std::span<const Copy> copies);
+RangeSet safely_archived(std::span<const Copy> copies, Uptime since = kLongAgo);
 
 /// Nothing here lets an entry be erased.
 struct LogState {
@@ -54,7 +60,7 @@ struct LogState {
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
   Thinness thin;            ///< What an archive still lacked once it had been sent all their receipts.
   std::vector<Copy> copies;
-  RangeSet far;        ///< They have gone as far as they need, unless `Safety` doubts it.
+  RangeSet far;        ///< They have gone as far as they need, unless the `Ledger` doubts it.
   RangeSet urgent;     ///< Alarms that are still pressed on.
   Uptime alarm_at;     ///< When the last of those came, in this start.
   RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.

@@ -21,6 +21,8 @@ constexpr std::size_t kMaxCopiesOfAVehicle = 32;
 constexpr std::size_t kRangesPerSave = 256;
 /// Copies leave this much of the disk free, or as much as they take.
 constexpr std::uint64_t kRoomForOwnStamps = 16 << 20;
+/// Only alarms take this last part of each limit.
+constexpr std::uint64_t kPartForAlarms = 32;
 
 /// A disk with less than this free is full, which says nothing of its size.
 constexpr std::uint64_t kSomeRoom = 128 << 10;
@@ -595,10 +597,13 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
   const Copy* known = find_copy(state(log).copies, copy);
   copy.held = copy.held & RangeSet(0, state(log).end);
   if (copy.kind >= Copy::Kind::archive) copy.held = copy.held - (state(log).bettered & state(log).stored);
-  if (known == nullptr
-          ? copy.held.empty()
-          : known->held == copy.held && known->way == copy.way && known->short_by == copy.short_by)
+  if (known == nullptr && copy.held.empty()) return;
+  if (known != nullptr && known->held == copy.held && known->way == copy.way && known->short_by == copy.short_by) {
+    Copy& same = add_copy(logs_[log], copy, false);
+    same.said = copy.said;
+    same.edition = copy.edition;
     return;
+  }
   const RangeSet gone = known == nullptr ? RangeSet() : known->held - copy.held;
   const bool vehicle = context_.is_vehicle(context_.self());
   update(log, [&](LogState& changed) {
@@ -616,6 +621,12 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
   });
   if (!gone.empty()) events_.on_copy_lost();
   if (copy.kind == Copy::Kind::near && !state(log).unshown_at(copy.device).empty()) events_.on_copy_found();
+}
+
+void LogStore::date_copies(const std::function<Uptime(const Copy&)>& date) {
+  for (auto& [log, state] : logs_) {
+    for (Copy& copy : state.copies) copy.said = date(copy);
+  }
 }
 
 void LogStore::drop_unqualified() {
@@ -704,6 +715,10 @@ void LogStore::relieve(const LogId& log, Seq end, bool rest_is_owed) {
   save(log, state);
 }
 
+void LogStore::disown(const LogId& log, Seq seq) {
+  update(log, [&](LogState& changed) { changed.entrusted.remove({seq, seq + 1}); });
+}
+
 void LogStore::note_oversize(const LogId& log, Seq seq) {
   if (logs_.contains(log)) logs_[log].oversize.add({seq, seq + 1});
 }
@@ -771,27 +786,31 @@ bool LogStore::has_less_free_than(std::uint64_t bytes) const {
 
 std::uint64_t LogStore::reserve() const { return std::min(kRoomForOwnStamps, own_bytes() / 2 + lent_.bytes); }
 
-bool LogStore::has_room(const PackedEntry& entry, bool archived) const {
+bool LogStore::has_room(const OpenedEntry& open, bool archived) const {
+  const PackedEntry& entry = open.parcel;
   std::uint64_t bytes = entry.packed.bytes->size();
   for (const Blob& blob : entry.blobs) bytes += blob.bytes->size();
   const Usage usage = usage_of(entry.log.device);
+  const CopyLimits limits = archived ? limits_.in_calm() : limits_;
+  const bool is_alarm = open.entry.is_urgent();
   const auto fits = [&](std::uint64_t used, std::uint64_t limit) {
-    return used <= limit - (archived ? limit / 4 : 0);
+    return used <= limit - (archived ? limit / 4 : is_alarm ? 0 : limit / kPartForAlarms);
   };
   const bool fits_index = logs_.contains(entry.log) ||
                           (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
-  return fits_index && fits(usage.bytes + bytes, limits_.bytes_per_issuer) &&
-         fits(lent_.bytes + bytes, limits_.bytes) &&
-         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom
-                                      : std::min(kRoomForOwnStamps, lent_.bytes));
+  const std::uint64_t for_own = std::min(kRoomForOwnStamps, lent_.bytes);
+  return fits_index && fits(usage.bytes + bytes, limits.bytes_per_issuer) &&
+         fits(lent_.bytes + bytes, limits.bytes) &&
+         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom : for_own - (is_alarm ? for_own / 4 : 0));
 }
 
 bool LogStore::is_nearly_full(const LogId& log) const {
   const Usage usage = usage_of(log.device);
+  const CopyLimits limits = limits_.in_calm();
   if (has_less_free_than(reserve() * 5 / 4)) return true;
-  if (log.device == context_.self()) return is_near(usage.bytes, limits_.own_bytes);
-  return is_near(usage.bytes, limits_.bytes_per_issuer) || is_near(usage.logs, kMaxLogsPerIssuer) ||
-         is_near(lent_.bytes, limits_.bytes) || is_near(lent_.logs, kMaxLogs);
+  if (log.device == context_.self()) return is_near(usage.bytes, limits.own_bytes);
+  return is_near(usage.bytes, limits.bytes_per_issuer) || is_near(usage.logs, kMaxLogsPerIssuer) ||
+         is_near(lent_.bytes, limits.bytes) || is_near(lent_.logs, kMaxLogs);
 }
 
 const LogState& LogStore::state(const LogId& log) const {

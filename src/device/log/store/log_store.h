@@ -101,6 +101,8 @@ class LogStore {
   void note_sending(const LogId& log, Seq seq);
   /// Replaces what was known of that device's copy. What it has lost is owed again.
   void note_copy(const LogId& log, Copy copy);
+  /// Sets `Copy::said` of every copy.
+  void date_copies(const std::function<Uptime(const Copy&)>& date);
   /// Forgets the copies of devices that are revoked, or have lost the role in which they held them.
   void drop_unqualified();
   void note_released(const LogId& log, const RangeSet& places);
@@ -117,6 +119,8 @@ class LogStore {
   /// Its issuer says that the places before `end` are clear, and perhaps that no others are. That is saved
   /// with the log's next change.
   void relieve(const LogId& log, Seq end, bool rest_is_owed);
+  /// This device has no receipt of its own for the entry, so no far holder would take that from it.
+  void disown(const LogId& log, Seq seq);
   /// An archive has had all the receipts of these places, and says this of them.
   void note_thin(const LogId& log, const RangeSet& places, const Thinness& thin);
   /// A holder has only one receipt, so it cannot tell a thin entry from one that has lost that.
@@ -136,9 +140,9 @@ class LogStore {
   void forget_blobs(const LogId& log) { recent_.erase(log); }
 
   /// Whether a copy of this entry is within the limits. One that is `archived` must leave so much room that
-  /// nothing is erased for its sake.
-  [[nodiscard]] bool has_room(const PackedEntry& entry, bool archived) const;
-  /// Whether a limit that this log counts against is nearly reached.
+  /// nothing is erased for its sake. The last of each limit is for alarms.
+  [[nodiscard]] bool has_room(const OpenedEntry& open, bool archived) const;
+  /// Whether what is archived of this log should go, to leave room for an outage.
   [[nodiscard]] bool is_nearly_full(const LogId& log) const;
   [[nodiscard]] std::uint64_t own_bytes() const { return usage_of(context_.self()).bytes; }
   [[nodiscard]] std::uint64_t copy_bytes() const { return lent_.bytes; }

@@ -50,8 +50,11 @@ void CablePeers::send(DeviceId to, Topic topic, ByteView body) {
 }
 
 void CablePeers::tell_all(const std::vector<Bytes>& news) {
-  for (const auto& [device, peer] : peers_) {
-    if (context_.now >= peer.in_touch_until) {
+  for (auto& [device, peer] : peers_) {
+    const bool was_in_touch = std::exchange(peer.was_in_touch, context_.now < peer.in_touch_until);
+    if (!peer.was_in_touch) {
+      // Devices that do not hear that gateway count on its archive for as long as the edition stays.
+      if (was_in_touch) ++edition;
       send(device, Topic::health, {});
       continue;
     }

@@ -80,7 +80,8 @@ class CablePeers {
 
   // What this gateway tells them of itself.
   bool archiving = false;
-  /// Changes whenever its archive may have lost something, as it may have while the gateway was off.
+  /// Changes whenever its archive may have lost something, as it may have while the gateway was off, and
+  /// whenever it loses touch with another.
   std::uint16_t edition;
   bool has_listed_issuers = false;  ///< `note_issuer` has been told of every one.
 
@@ -95,6 +96,7 @@ class CablePeers {
     bool archiving = false;
     std::uint16_t edition = 0;
     Uptime in_touch_until;
+    bool was_in_touch = false;  ///< In the last period.
     Uptime passed_over_until;
     std::vector<bool> issuers;               ///< By device.
     std::size_t issuers_known = 0;           ///< How much of its list, in this start of its, has come here.

@@ -1,0 +1,58 @@
+// What the entries of a log need, given what their holders have said. It is pure.
+#pragma once
+
+#include "device/log/store/log_state.h"
+
+namespace meshtime {
+
+/// What this device is to a log.
+enum class Duty : std::uint8_t {
+  issuer,
+  heir,  ///< A witness, whose issuer is lost.
+  holder,
+};
+
+/// Where the copies inside the mine lie.
+struct Spread {
+  RangeSet proven;  ///< No fall could take all that still count.
+  RangeSet enough;  ///< They have gone as far as is reckoned to do, and are owed no more.
+};
+
+struct Facts {
+  const LogState& state;
+  Stream stream = Stream::stamps;
+  Duty duty = Duty::holder;
+  Spread spread;
+  Uptime recent_from;  ///< An archive's statement from before this proves nothing.
+  bool is_small_mine = false;
+  bool has_gateways = false;
+};
+
+/// Reports, clients, holders and the sender all go by this. What is not proven clear is exposed.
+struct Need {
+  const LogState& state;
+  Stream stream = Stream::stamps;
+  bool own = false;
+  RangeSet archived;  ///< An archive has said that it has these, and has not been found wanting since.
+  // A mere holder cannot tell the rest. Each of the next three lies within the one before.
+  RangeSet exposed;   ///< Nothing recent proves that these would outlast a fall.
+  RangeSet unproven;  ///< Nor does an archive's old word, which is asked for before it is given up.
+  RangeSet unspread;  ///< They are owed another copy. The rest await a proof of where theirs lie.
+  RangeSet alarms;
+  Seq first_owed = 0;  ///< Its holders answer for the log from here on, should this device be lost.
+
+  /// Whether an entry is the device's own, and is neither exposed nor lost.
+  [[nodiscard]] bool is_clear(Seq seq) const;
+};
+
+Need assess(const Facts& facts);
+
+/// The places that a visiting collector has, or that two archives or a collector's have vouched for `since`.
+RangeSet at_the_surface(const LogState& state, Uptime since);
+
+/// The collected places that holders may erase. A collector may have put them in a gateway's archive and
+/// nowhere else, so a gateway that had them must have vouched for them `since`. Once the collector has left,
+/// some gateway must.
+RangeSet freeable_at_holders(const LogState& state, Uptime since, bool collector_is_here);
+
+}  // namespace meshtime

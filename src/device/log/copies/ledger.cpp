@@ -1,0 +1,222 @@
+#include "device/log/copies/ledger.h"
+
+#include <algorithm>
+
+#include "common/base/invariant.h"
+#include "device/net/gateway/cable_peers.h"
+
+namespace meshtime {
+namespace {
+
+/// A gateway changes its edition this long after another on its cable was last heard.
+constexpr Nanos kCableLag = net::CablePeers::kFreshFor + net::CablePeers::kPeriod;
+constexpr Nanos kLookEvery = 3 * kSecond;
+/// About how long the radio still lists a neighbour that has fallen silent.
+constexpr Nanos kListedFor = 12 * kSecond;
+/// While links are first being made, they come and go before any list names them.
+constexpr Nanos kLeastSilence = 40 * kSecond;
+/// A vehicle's entries have mostly reached the archives by then, which can say so before it counts as lost.
+constexpr Nanos kAskAfterAVehicle = kClearWithin * 3 / 5;
+
+bool is_archive(const Copy& copy) { return copy.kind >= Copy::Kind::archive; }
+
+/// A collector speaks through the gateway that has its key.
+DeviceId gateway_of(const Copy& copy) { return copy.way.empty() ? copy.device : copy.way[0]; }
+
+}  // namespace
+
+bool Ledger::note_round(const net::Advert& advert) {
+  const bool failed = advert.archive_failed();
+  const auto is_its = [&](const Copy& copy) { return is_archive(copy) && gateway_of(copy) == advert.gateway; };
+  store_.date_copies([&](const Copy& copy) {
+    if (is_its(copy)) return failed ? kLongAgo : context_.now;
+    return is_archive(copy) && copy.edition == advert.edition ? std::max(copy.said, context_.now - kCableLag)
+                                                              : copy.said;
+  });
+  if (!failed) return struck_.erase(advert.gateway) > 0;
+  for (const auto& [log, state] : store_.logs()) strike_out(log, is_its);
+  return false;
+}
+
+bool Ledger::has_lapsed(const Copy& copy, const LogState& state) const {
+  return is_archive(copy) && copy.said < context_.now - kWordLasts && !(copy.held & state.stored).empty();
+}
+
+bool Ledger::has_lapsed(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  return std::ranges::any_of(state.copies, [&](const Copy& copy) { return has_lapsed(copy, state); });
+}
+
+void Ledger::note_inventory(const LogId& log) {
+  strike_out(log, [&](const Copy& copy) { return has_lapsed(copy, store_.state(log)); });
+  invariant(!has_lapsed(log), "an inventory leaves no lapsed word to ask about");
+}
+
+void Ledger::strike_out(const LogId& log, const std::function<bool(const Copy&)>& is_refuted) {
+  const LogState& state = store_.state(log);
+  for (std::size_t left = state.copies.size(); left > 0; --left) {
+    const Copy& copy = state.copies[left - 1];
+    if (!is_refuted(copy)) continue;
+    struck_.insert(gateway_of(copy));
+    store_.note_copy(log, copy.with(copy.held - state.stored));
+  }
+}
+
+void Ledger::note_entries(const LogId& log) {
+  if (is_current(log)) births_[static_cast<std::size_t>(log.stream)].note(store_.state(log).end, context_.now);
+}
+
+Uptime Ledger::birth_of(const LogId& log, Seq seq) const {
+  if (is_current(log)) return births_[static_cast<std::size_t>(log.stream)].of(seq, context_.now);
+  return duty_to(log) == Duty::heir ? absent_.at(log.device).since : started_ - kClearWithin;
+}
+
+Duty Ledger::duty_to(const LogId& log) const {
+  if (log.device == context_.self()) return Duty::issuer;
+  const auto found = absent_.find(log.device);
+  return found != absent_.end() && found->second.lost ? Duty::heir : Duty::holder;
+}
+
+// A vehicle cannot ask those that it has left behind.
+bool Ledger::is_in_doubt(DeviceId far_holder) const {
+  const auto found = audits_.find(far_holder);
+  if (found == audits_.end()) return !context_.is_vehicle(context_.self());
+  return found->second.silent || found->second.on_trial || found->second.failed;
+}
+
+Spread Ledger::spread(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  RangeSet doubted;
+  RangeSet sure;
+  for (const Copy& copy : state.copies) {
+    if (copy.kind != Copy::Kind::far) continue;
+    if ((log.device == context_.self() && is_in_doubt(copy.device)) || !places_.is_proven(copy))
+      doubted = doubted | copy.held;
+    else if (!copy.stopped_short())
+      sure = sure | copy.held;
+  }
+  return {state.far - (doubted - sure), state.far};
+}
+
+Need Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
+  const LogState& state = store_.state(log);
+  const Uptime recent_from = now - kWordLasts;
+  const bool may_matter = duty != Duty::holder && !(state.stored - at_the_surface(state, recent_from)).empty();
+  Need need = meshtime::assess({state, log.stream, duty, may_matter ? spread(log) : Spread{}, recent_from,
+                                context_.is_small_mine(), context_.has_gateways()});
+  invariant((need.unspread - need.exposed).empty(), "what is owed a copy is reported as exposed");
+  invariant(need.unspread.empty() || need.first_owed <= need.unspread.first(),
+                  "holders answer for all that is owed a copy");
+  return need;
+}
+
+Ledger::Exposure Ledger::exposure(Uptime now) const {
+  Exposure all;
+  for (const auto& [log, state] : store_.logs()) {
+    const Duty duty = duty_to(log);
+    if (log.stream != Stream::stamps || duty == Duty::holder) continue;
+    const RangeSet places = assess(log, duty, now).exposed;
+    if (places.empty()) continue;
+    all.entries += places.count();
+    // An heir cannot tell how long an entry was exposed before its issuer was lost.
+    const Nanos before = duty == Duty::heir ? kClearWithin : 0;
+    all.oldest = std::max(all.oldest, now - birth_of(log, places.first()) + before);
+  }
+  return all;
+}
+
+bool Ledger::is_at_the_surface(const Place& place, Uptime since) const {
+  return at_the_surface(store_.state(place.log), since).contains(place.seq);
+}
+
+std::vector<const Copy*> Ledger::far_copies(const Place& place) const {
+  const LogState& state = store_.state(place.log);
+  std::vector<const Copy*> copies;
+  if (place.log.device != context_.self() || !state.held().contains(place.seq) ||
+      !spread(place.log).enough.contains(place.seq))
+    return copies;
+  for (const Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq) && places_.is_proven(copy))
+      copies.push_back(&copy);
+  }
+  return copies;
+}
+
+bool Ledger::has_proven(const Copy& far, const LogId& log, Nanos within) const {
+  const auto found = audits_.find(far.device);
+  return found != audits_.end() && found->second.proven_log == log && found->second.proven >= context_.now - within;
+}
+
+// The entry is read between the word and the answer, which may take a second.
+std::optional<bool> Ledger::is_clear(const Place& place) const {
+  const bool seems_clear = assess(place.log).is_clear(place.seq);
+  if (is_at_the_surface(place, context_.now - kArchiveWordIsFresh - kSecond)) return seems_clear;
+  const Spread lie = spread(place.log);
+  const std::vector<const Copy*> copies = far_copies(place);
+  const auto is_fresh = [&](const Copy* far) { return has_proven(*far, place.log, kProofIsFresh + kSecond); };
+  if (seems_clear && lie.proven.contains(place.seq) && !copies.empty() && std::ranges::all_of(copies, is_fresh))
+    return true;
+  const bool may_be = seems_clear || is_at_the_surface(place, kLongAgo) || lie.enough.contains(place.seq);
+  return may_be ? std::nullopt : std::optional(false);
+}
+
+bool Ledger::awaits_archives(const Place& place) const {
+  return place.log.device == context_.self() && is_at_the_surface(place, kLongAgo) &&
+         !is_at_the_surface(place, context_.now - kArchiveWordIsFresh);
+}
+
+std::vector<const Copy*> Ledger::awaited_proofs(const Place& place) const {
+  if (is_at_the_surface(place, context_.now - kArchiveWordIsFresh)) return {};
+  std::vector<const Copy*> copies = far_copies(place);
+  std::erase_if(copies, [&](const Copy* far) { return has_proven(*far, place.log, kProofIsFresh); });
+  return copies;
+}
+
+// A link can fade, and a crowd choose other partners, but then the neighbours still hear it. Nothing tells a
+// vehicle that is destroyed from one that has driven on.
+bool Ledger::is_gone(DeviceId issuer, Nanos silence) const {
+  if (context_.is_vehicle(issuer)) return silence >= kClearWithin;
+  const auto hears_it = [&](const RadioPeer& peer) {
+    return net::contains(surroundings_.heard_by(peer.device), issuer);
+  };
+  return silence >= kGoneAfter ||
+         (silence >= kLeastSilence && surroundings_.knows_all() && surroundings_.knows_places() &&
+          !context_.peers().empty() && std::ranges::none_of(context_.peers(), hears_it));
+}
+
+void Ledger::tell_of(DeviceId issuer, const std::function<void(const LogId&)>& event) const {
+  for (const auto& [log, state] : store_.logs_of(issuer)) {
+    if (!state.entrusted.empty()) event(log);
+  }
+}
+
+void Ledger::run() {
+  if (context_.now < look_at_) return;
+  // After a shorter pause, the radio still lists those that it heard.
+  if (context_.now - look_at_ > kListedFor / 2) woke_at_ = context_.now;
+  look_at_ = context_.now + kLookEvery;
+  const std::map<DeviceId, Absence> before = std::exchange(absent_, {});
+  for (const auto& [log, state] : store_.logs()) {
+    const bool diskless = diskless_.contains(log.device);
+    if (state.entrusted.empty() || (context_.peer(log.device) != nullptr && !diskless)) continue;
+    // A vehicle that has driven on cannot say that its entries are clear, so the archives' word ends the duty.
+    const bool is_vehicle = context_.is_vehicle(log.device);
+    if (is_vehicle) store_.relieve(log, assess(log, Duty::heir, context_.now).first_owed, false);
+    if (state.entrusted.empty()) continue;
+    const auto known = before.find(log.device);
+    const Absence last = known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
+    Absence& absence = absent_.try_emplace(log.device, last).first->second;
+    const Nanos silence = context_.now - absence.since;
+    // An alarm cannot wait until that is sure.
+    const bool has_alarm = context_.has_gateways() && context_.now - woke_at_ >= kListedFor &&
+                           !(state.urgent & state.entrusted).empty();
+    if (absence.lost) continue;
+    absence.lost = diskless || has_alarm || is_gone(log.device, silence);
+    if (absence.lost)
+      tell_of(log.device, events_.on_issuer_lost);
+    else if (is_vehicle && silence >= kAskAfterAVehicle && !std::exchange(absence.is_noted, true))
+      tell_of(log.device, events_.on_issuer_absent);
+  }
+}
+
+}  // namespace meshtime

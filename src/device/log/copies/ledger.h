@@ -1,0 +1,119 @@
+// What other devices have said of the copies that they hold, and when. It sends nothing.
+#pragma once
+
+#include "device/log/copies/assess.h"
+#include "device/log/copies/births.h"
+#include "device/log/copies/far_places.h"
+#include "device/net/advert.h"
+
+namespace meshtime {
+
+/// The statements themselves are the store's `Copy`s. This dates them, and strikes out those that are refuted,
+/// which makes their entries owed again. Every conclusion is drawn afresh by `assess`.
+class Ledger {
+ public:
+  /// An archive's word outlasts one lost round of a gateway's, and not two.
+  static constexpr Nanos kWordLasts = 2 * kHealthPeriod + 16 * kSecond;
+  /// A client is told that a stamp is clear only on words as fresh as these.
+  static constexpr Nanos kArchiveWordIsFresh = 25 * kSecond;
+  static constexpr Nanos kProofIsFresh = 2 * kSecond;
+
+  /// What came of asking a far holder. It may lie, or lose its disk.
+  struct Audit {
+    bool silent = false;    ///< It left the last question unanswered.
+    bool on_trial = false;  ///< Until its next check has ended, as each new one is.
+    bool failed = false;    ///< Its last answer to a check was no proof.
+    Uptime proven = kLongAgo;
+    LogId proven_log;  ///< With a proof it says what it has of that log, and of no other.
+  };
+  /// Of the device's own entries of stamps, and those of lost issuers.
+  struct Exposure {
+    std::uint64_t entries = 0;
+    Nanos oldest = 0;
+  };
+  struct Events {
+    /// This device has signed for entries of the log, and may soon have to answer for them.
+    std::function<void(const LogId&)> on_issuer_absent;
+    /// It does now.
+    std::function<void(const LogId&)> on_issuer_lost;
+  };
+
+  Ledger(Context& context, LogStore& store, const net::Surroundings& surroundings, const FarPlaces& places,
+         Events events)
+      : context_(context),
+        store_(store),
+        surroundings_(surroundings),
+        places_(places),
+        events_(std::move(events)) {}
+
+  /// A round renews its gateway's statements, and all that were made on its cable in the same edition. One that
+  /// tells of a failed archive refutes them. True if that archive has been struck out, and is back.
+  bool note_round(const net::Advert& advert);
+  /// The archives in reach have been asked about a log. Those that gave no answer, and whose word has lapsed,
+  /// are struck out.
+  void note_inventory(const LogId& log);
+  Audit& audit_of(DeviceId far_holder) { return audits_[far_holder]; }
+  void end_audit(DeviceId far_holder) { audits_.erase(far_holder); }
+  /// An issuer says whether its disk is dead. It is as good as lost while that is so.
+  void note_disk(DeviceId issuer, bool dead) {
+    dead ? void(diskless_.insert(issuer)) : void(diskless_.erase(issuer));
+  }
+  /// The log may have grown.
+  void note_entries(const LogId& log);
+  /// Finds the issuers that have gone. Being wrong costs only air. Called at least once for each beacon.
+  void run();
+
+  [[nodiscard]] Duty duty_to(const LogId& log) const;
+  [[nodiscard]] Need assess(const LogId& log) const { return assess(log, duty_to(log), context_.now); }
+  [[nodiscard]] Exposure exposure(Uptime now) const;
+  /// Nothing says how old an entry of another start is, so it is taken to be overdue.
+  [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
+  /// Whether an entry on this disk rests on an archive's word that has lapsed.
+  [[nodiscard]] bool has_lapsed(const LogId& log) const;
+
+  /// What a client is told. Absent if this device cannot tell: a word is not fresh, or is only one gateway's.
+  [[nodiscard]] std::optional<bool> is_clear(const Place& place) const;
+  /// Whether a fresh word of the archives' could make it clear, and is lacking.
+  [[nodiscard]] bool awaits_archives(const Place& place) const;
+  /// The far copies whose fresh proofs could, and are lacking.
+  [[nodiscard]] std::vector<const Copy*> awaited_proofs(const Place& place) const;
+
+ private:
+  struct Absence {
+    Uptime since;
+    bool is_noted = false;
+    bool lost = false;
+  };
+
+  [[nodiscard]] Need assess(const LogId& log, Duty duty, Uptime now) const;
+  [[nodiscard]] Spread spread(const LogId& log) const;
+  [[nodiscard]] bool is_in_doubt(DeviceId far_holder) const;
+  [[nodiscard]] bool has_lapsed(const Copy& copy, const LogState& state) const;
+  /// It no longer counts for the entries that can be sent to another.
+  void strike_out(const LogId& log, const std::function<bool(const Copy&)>& is_refuted);
+  [[nodiscard]] bool is_current(const LogId& log) const {
+    return log.device == context_.self() && log.boot == context_.boot();
+  }
+  [[nodiscard]] bool is_at_the_surface(const Place& place, Uptime since) const;
+  /// The far copies of an own entry whose places are proven.
+  [[nodiscard]] std::vector<const Copy*> far_copies(const Place& place) const;
+  [[nodiscard]] bool has_proven(const Copy& far, const LogId& log, Nanos within) const;
+  [[nodiscard]] bool is_gone(DeviceId issuer, Nanos silence) const;
+  void tell_of(DeviceId issuer, const std::function<void(const LogId&)>& event) const;
+
+  Context& context_;
+  LogStore& store_;
+  const net::Surroundings& surroundings_;
+  const FarPlaces& places_;
+  Events events_;
+  std::set<DeviceId> struck_;  ///< Gateways, until their next good round.
+  std::map<DeviceId, Audit> audits_;
+  std::map<DeviceId, Absence> absent_;
+  std::set<DeviceId> diskless_;
+  std::array<Births, 2> births_;  ///< Of this start's logs, by stream.
+  Uptime started_ = context_.now;
+  Uptime look_at_;
+  Uptime woke_at_ = context_.now;
+};
+
+}  // namespace meshtime
