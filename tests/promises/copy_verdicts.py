@@ -64,14 +64,6 @@ def has_a_second_archive(seen: Seen, stock: Stock) -> bool:
     return sum(name.startswith("gateway") for name in stock.archives) > 1 and not seen.plan.relief
 
 
-def is_left_behind(seen: Seen, event: Event, issue: Issue, stock: Stock) -> bool:
-    """A vehicle cannot ask the holders that it has left. If one has lost its copy, an archive's must stand for it."""
-    lost = {device for device in seen.lost_with(issue.id, 0, stock.at) if issue.id not in stock.disks.get(device, ())}
-    return any(issue.id in ids for ids in stock.archives.values()) and any(
-        seen.plan.steps(place, holder) > seen.plan.reach for holder in lost & seen.signers.get(issue.id, set())
-        for place in seen.places_of(event.device, issue.at, stock.at))
-
-
 def copies(seen: Seen) -> Iterator[Breach]:
     """Copies on devices may be erased only once the collector or two archives have the record. A liar may keep none."""
     calm_from = seen.calm_from()
@@ -91,7 +83,7 @@ def copies(seen: Seen) -> Iterator[Breach]:
             if len(disks.union(liars, seen.lost_with(issue.id, 0, stock.at))) < issue.copies:
                 yield Breach(4, "false_count", about)
             elif is_due:
-                if len(disks) + is_left_behind(seen, event, issue, stock) < 3:
+                if len(disks) < 3:
                     is_slowed = (len(disks) + any(issue.id in ids for ids in stock.archives.values()) == 3
                                  and set(seen.lost_with(issue.id, 0, stock.at)) - {SURFACE, *disks}
                                  and is_beside_one(seen, event.device, calm_from, stock.at))

@@ -211,18 +211,13 @@ class Planted(unittest.TestCase):
         self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
         self.expect("in_one_archive", "not_made_up")
 
-    def test_only_an_archive_stands_for_a_copy_that_a_vehicle_has_left_behind(self) -> None:
+    def test_no_archive_stands_for_a_copy_that_a_vehicle_has_left_behind(self) -> None:
         stock = Stock(END, {0: {"a", "b"}, 1: {"a", "b"}, 2: {"b"}}, {"gateway0": {"a", "b"}})
         self.seen.stocks, self.seen.signers = [stock], {"a": {1, 2}}
         self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
         self.expect("not_made_up")
         self.event.device, self.seen.plan.vehicles = self.seen.plan.size, 1
-        self.seen.sightings = [Sighting(300 * SECOND, self.event.device, 2 + self.seen.plan.reach)]
-        self.expect("not_made_up")
-        self.seen.sightings.append(Sighting(310 * SECOND, self.event.device, 3 + self.seen.plan.reach))
-        self.expect()
-        stock.archives["gateway0"].remove("a")
-        self.seen.destroyed.append(Held(200 * SECOND, SURFACE, {"a"}))
+        self.seen.sightings = [Sighting(310 * SECOND, self.event.device, 3 + self.seen.plan.reach)]
         self.expect("not_made_up")
 
     def test_relief_that_loses_a_record(self) -> None:
@@ -321,8 +316,12 @@ class Planted(unittest.TestCase):
         self.expect("not_issued")
         seen.sightings = [Sighting(FIRST, vehicle, 2 + seen.plan.reach)]
         self.expect("impostor_delays_a_vehicle")
+        self.event.failures *= 2
+        self.expect("impostor_delays_a_vehicle", "many_delayed")
         self.event.failures = [Failure(FIRST + 1, "Refused", "")]
         self.expect("not_issued")
+        self.event.failures, self.event.issues[0] = [], self.issue._replace(copies=2)
+        self.expect("few_copies")
 
     def test_an_impostor_explains_a_late_copy_only_beside_it_and_of_what_is_archived(self) -> None:
         stock = Stock(END, {0: {"a", "b"}, 1: {"a", "b"}, 2: {"b"}}, {"gateway0": {"a", "b"}})

@@ -13,7 +13,7 @@ from clients import tries_in
 from copy_verdicts import ARCHIVED_WITHIN, BACK_WITHIN, CLEAR_WITHIN
 from history import Breach
 from host import edges_in
-from impostors import late_stamp
+from impostors import capped, late_stamp
 from plan import KINDS, LOST_DISKS, OUTAGES, RESTARTS
 from rows import SECOND, SURFACE, TICK, Told
 from seen import Event, Failure, Issue, Printed, Seen
@@ -57,8 +57,7 @@ def service(seen: Seen) -> Iterator[Breach]:
         for issue in event.issues[:1]:
             if (issue.copies < 3 and event.asked > seen.zero + BACK_WITHIN
                     and not seen.under(KINDS, near, event.asked - BACK_WITHIN, issue.at)):
-                yield late_stamp(seen, event, issue.at + BACK_WITHIN,
-                                 Breach(4, "few_copies", f"{issue.id} has {issue.copies}: {event}"))
+                yield Breach(4, "few_copies", f"{issue.id} has {issue.copies}: {event}")
 
 
 def may_be_forgotten(seen: Seen, event: Event, issue: Issue) -> bool:
@@ -108,7 +107,7 @@ def readings_and_alarms(seen: Seen) -> Iterator[Breach]:
                 yield Breach(4, "falsely_delivered", f"{issue.id}: {event}")
         elif (issue.urgent and seen.plan.gateways and event.asked > seen.zero + seen.plan.storm_from_s * SECOND
               and not seen.under(KINDS, seen.plan.devices, event.asked - CLEAR_WITHIN - BACK_WITHIN, seen.end)):
-            yield late_stamp(seen, event, issue.at + BACK_WITHIN, Breach(7, "not_delivered", f"{issue.id}: {event}"))
+            yield Breach(7, "not_delivered", f"{issue.id}: {event}")
 
 
 def stream(seen: Seen) -> Iterator[Breach]:
@@ -207,7 +206,7 @@ def breaches(seen: Seen) -> list[Breach]:
     checks = (the_time, service, records, readings_and_alarms, stream, one_row_for_each_event, orders, verdicts,
               *mending_verdicts.CHECKS, *copy_verdicts.CHECKS, *control_room_verdicts.CHECKS)
     seen.judged.clear()
-    return [breach for check in checks for breach in check(seen)]
+    return capped(seen, [breach for check in checks for breach in check(seen)])
 
 
 def counts(seen: Seen) -> dict[str, int]:

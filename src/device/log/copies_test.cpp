@@ -194,17 +194,21 @@ TEST(Space, AtTheLendingLimitBothSidesSaySo) {
   EXPECT_TRUE(mesh.report(1).declining);
 }
 
-TEST(Space, FreeingAnIssuerReachesAFarHolderAndOneThatWasOff) {
+TEST(Space, FreeingAnIssuerReachesAFarHolderAndOneThatWasOffAtTheNextVisit) {
   const auto mesh = tunnel(26);
   const std::vector<StampResult> issued = mesh->stamp_many(0, 5);
   mesh->run(20 * kSecond);
   ASSERT_THAT(mesh->holders_of(issued[4]), ElementsAre(0, 3, 4, 24));
   mesh->stop(3);
-  EXPECT_TRUE(collect_from(*mesh, {0, mesh->nodes[0].boot}, 5, 26));
+  const Acknowledgement collected = collected_from(*mesh, {0, mesh->nodes[0].boot}, 5, 26);
+  EXPECT_TRUE(mesh->nodes[0].log->acknowledge(collected, mesh->nodes[0].now()).value);
   mesh->run(200 * kSecond);
   EXPECT_THAT(mesh->holders_of(issued[4]), ElementsAre(3));
   mesh->start(0);
   mesh->start(3);
+  mesh->run(60 * kSecond);
+  EXPECT_THAT(mesh->holders_of(issued[4]), ElementsAre(3));
+  EXPECT_TRUE(mesh->nodes[0].log->acknowledge(collected, mesh->nodes[0].now()).value);
   mesh->run(60 * kSecond);
   EXPECT_EQ(mesh->disks_with(issued[4]), 0);
 }

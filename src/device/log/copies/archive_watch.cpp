@@ -245,7 +245,7 @@ void ArchiveWatch::on_survey(const LogId& log, const Archives::Result& result) {
   surveying_ = false;
   look_at_ = context_.now;
   if (!result.answered) return;
-  ledger_.note_inventory(log);
+  ledger_.note_inventory(log, result.fresh);
   Watched& watched = watched_[log];
   const bool more = result.until < store_.state(log).end;
   watched.page = more ? std::max(result.until, watched.page + 1) : 0;

@@ -4,6 +4,7 @@
 
 #include "common/base/invariant.h"
 #include "device/net/gateway/cable_peers.h"
+#include "device/net/routes.h"
 
 namespace meshtime {
 namespace {
@@ -28,14 +29,17 @@ DeviceId gateway_of(const Copy& copy) { return copy.way.empty() ? copy.device : 
 bool Ledger::note_round(const net::Advert& advert) {
   const bool failed = advert.archive_failed();
   const auto is_its = [&](const Copy& copy) { return is_archive(copy) && gateway_of(copy) == advert.gateway; };
-  store_.date_copies([&](const Copy& copy) {
+  const bool was_struck_out = std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : context_.now}).is_struck_out;
+  const auto date = [&](const Copy& copy) {
     if (is_its(copy)) return failed ? kLongAgo : context_.now;
     return is_archive(copy) && copy.edition == advert.edition ? std::max(copy.said, context_.now - kCableLag)
                                                               : copy.said;
-  });
-  if (!failed) return struck_.erase(advert.gateway) > 0;
-  for (const auto& [log, state] : store_.logs()) strike_out(log, is_its);
-  return false;
+  };
+  for (const auto& [log, state] : store_.logs()) {
+    store_.date_copies(log, date);
+    if (failed) strike_out(log, is_its);
+  }
+  return was_struck_out && !failed;
 }
 
 bool Ledger::has_lapsed(const Copy& copy, const LogState& state) const {
@@ -47,9 +51,13 @@ bool Ledger::has_lapsed(const LogId& log) const {
   return std::ranges::any_of(state.copies, [&](const Copy& copy) { return has_lapsed(copy, state); });
 }
 
-void Ledger::note_inventory(const LogId& log) {
-  strike_out(log, [&](const Copy& copy) { return has_lapsed(copy, store_.state(log)); });
-  invariant(!has_lapsed(log), "an inventory leaves no lapsed word to ask about");
+void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
+  const auto is_silent = [&](const Copy& copy) {
+    return is_archive(copy) && find_copy(answers, copy) == nullptr &&
+           context_.now - gateways_[gateway_of(copy)].heard > net::Routes::kOverdueAfter;
+  };
+  strike_out(log, [&](const Copy& copy) { return is_silent(copy) && has_lapsed(copy, store_.state(log)); });
+  store_.date_copies(log, [&](const Copy& copy) { return is_silent(copy) ? kLongAgo : copy.said; });
 }
 
 void Ledger::strike_out(const LogId& log, const std::function<bool(const Copy&)>& is_refuted) {
@@ -57,7 +65,7 @@ void Ledger::strike_out(const LogId& log, const std::function<bool(const Copy&)>
   for (std::size_t left = state.copies.size(); left > 0; --left) {
     const Copy& copy = state.copies[left - 1];
     if (!is_refuted(copy)) continue;
-    struck_.insert(gateway_of(copy));
+    gateways_[gateway_of(copy)].is_struck_out = true;
     store_.note_copy(log, copy.with(copy.held - state.stored));
   }
 }

@@ -49,9 +49,9 @@ class Ledger {
   /// A round renews its gateway's statements, and all that were made on its cable in the same edition. One that
   /// tells of a failed archive refutes them. True if that archive has been struck out, and is back.
   bool note_round(const net::Advert& advert);
-  /// The archives in reach have been asked about a log. Those that gave no answer, and whose word has lapsed,
-  /// are struck out.
-  void note_inventory(const LogId& log);
+  /// The archives in reach have been asked about a log, and these have answered. The word of any other lapses,
+  /// unless its rounds are heard. One that had lapsed already is struck out.
+  void note_inventory(const LogId& log, std::span<const Copy> answers);
   Audit& audit_of(DeviceId far_holder) { return audits_[far_holder]; }
   void end_audit(DeviceId far_holder) { audits_.erase(far_holder); }
   /// An issuer says whether its disk is dead. It is as good as lost while that is so.
@@ -79,6 +79,10 @@ class Ledger {
   [[nodiscard]] std::vector<const Copy*> awaited_proofs(const Place& place) const;
 
  private:
+  struct Gateway {
+    Uptime heard = kLongAgo;  ///< Its last round, unless that told of a failure.
+    bool is_struck_out = false;
+  };
   struct Absence {
     Uptime since;
     bool is_noted = false;
@@ -106,7 +110,7 @@ class Ledger {
   const net::Surroundings& surroundings_;
   const FarPlaces& places_;
   Events events_;
-  std::set<DeviceId> struck_;  ///< Gateways, until their next good round.
+  std::map<DeviceId, Gateway> gateways_;
   std::map<DeviceId, Audit> audits_;
   std::map<DeviceId, Absence> absent_;
   std::set<DeviceId> diskless_;

@@ -623,10 +623,9 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
   if (copy.kind == Copy::Kind::near && !state(log).unshown_at(copy.device).empty()) events_.on_copy_found();
 }
 
-void LogStore::date_copies(const std::function<Uptime(const Copy&)>& date) {
-  for (auto& [log, state] : logs_) {
-    for (Copy& copy : state.copies) copy.said = date(copy);
-  }
+void LogStore::date_copies(const LogId& log, const std::function<Uptime(const Copy&)>& date) {
+  if (!logs_.contains(log)) return;
+  for (Copy& copy : logs_[log].copies) copy.said = date(copy);
 }
 
 void LogStore::drop_unqualified() {

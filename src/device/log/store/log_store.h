@@ -101,8 +101,8 @@ class LogStore {
   void note_sending(const LogId& log, Seq seq);
   /// Replaces what was known of that device's copy. What it has lost is owed again.
   void note_copy(const LogId& log, Copy copy);
-  /// Sets `Copy::said` of every copy.
-  void date_copies(const std::function<Uptime(const Copy&)>& date);
+  /// Sets `Copy::said` of each of its copies.
+  void date_copies(const LogId& log, const std::function<Uptime(const Copy&)>& date);
   /// Forgets the copies of devices that are revoked, or have lost the role in which they held them.
   void drop_unqualified();
   void note_released(const LogId& log, const RangeSet& places);

@@ -53,8 +53,9 @@ void CablePeers::tell_all(const std::vector<Bytes>& news) {
   for (auto& [device, peer] : peers_) {
     const bool was_in_touch = std::exchange(peer.was_in_touch, context_.now < peer.in_touch_until);
     if (!peer.was_in_touch) {
-      // Devices that do not hear that gateway count on its archive for as long as the edition stays.
-      if (was_in_touch) ++edition;
+      // Devices that do not hear that gateway count on its archive for as long as the edition stays. The two
+      // sides of a cut must not come to the same one.
+      if (was_in_touch) edition = static_cast<std::uint16_t>(edition + 1 + context_.random.below(UINT16_MAX));
       send(device, Topic::health, {});
       continue;
     }
