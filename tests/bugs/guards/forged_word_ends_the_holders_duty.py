@@ -36,7 +36,7 @@ def case(folder: Path) -> None:
                 pass
         return found
 
-    assert len(holders()) == 2
+    assert len(holders()) >= 2 and max(holders()) <= 4  # A slow neighbour has a third one asked.
     for _ in range(24):
         time.sleep(5)
         if max(holders()) >= 20:

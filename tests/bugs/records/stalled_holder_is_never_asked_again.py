@@ -34,8 +34,8 @@ def case(folder: Path) -> None:
     until(lambda: time.sleep(2) or "before" in archived(mine.archives[0]), "a working gateway")
     mine.stop(0)
     stamp, = mine.stamp(SENSOR, "roof fall", keyed=True)
-    lost, holder = (number for number in mine.running if number != SENSOR and has(mine, number, stamp))
-    mine.stop(SENSOR, lost)
+    *lost, holder = (number for number in mine.running if number != SENSOR and has(mine, number, stamp))
+    mine.stop(SENSOR, *lost)
     mine.wipe(SENSOR)
     if not CONTROL:
         mine.kill_disk(holder) if isinstance(mine, Site) else mine.set_sync_ms(holder, 900_000)
