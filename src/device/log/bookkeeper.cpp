@@ -57,9 +57,9 @@ void Bookkeeper::on_copy_lost() {
   mover.wake();
 }
 
-void Bookkeeper::on_round(const net::Advert& advert) {
+void Bookkeeper::on_round(const net::Advert& advert, Nanos date) {
   archives.on_round();
-  archive_watch.on_round(advert);
+  archive_watch.on_round(advert, date);
   mover.wake();
   watch.on_round(advert);
 }

@@ -29,7 +29,7 @@ class Bookkeeper {
   Bookkeeper(Context& shared, net::Net& carrier, CopyLimits limits);
 
   void on_disk(DiskResult& result);
-  void on_round(const net::Advert& advert);
+  void on_round(const net::Advert& advert, Nanos date);
   void on_opening();
   void run_disk();
   void run_copies();

@@ -215,6 +215,11 @@ StampResult stamp_as_a_cut_heals(Nanos after_the_last) {
 
 TEST(NearDebt, AStampJustAfterACutHealsHasThreeCopies) { EXPECT_EQ(stamp_as_a_cut_heals(kSecond).copies, 3); }
 
+TEST(NearDebt, AStampJustAfterACutHealsHasThreeCopiesThoughItsClientIsInAHurry) {
+  for (Nanos later = 0; later < 200 * kMillisecond; later += 40 * kMillisecond)
+    EXPECT_EQ(stamp_as_a_cut_heals(later).copies, 3) << later;
+}
+
 TEST(NearDebt, AStampThatWasIssuedShortIsCopiedAsSoonAsTheNeighboursAreHeard) {
   LogMesh mesh(4);
   mesh.nodes[0].cut_off = true;

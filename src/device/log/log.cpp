@@ -98,7 +98,7 @@ struct Log::Parts {
   Context context;
   net::Net network{context,
                    {.on_packet = [this](net::Packet packet) { on_packet(std::move(packet)); },
-                    .on_round = [this](const net::Advert& advert) { books.on_round(advert); },
+                    .on_round = [this](const net::Advert& advert) { books.on_round(advert, date()); },
                     .on_opening = [this] { books.on_opening(); },
                     .health = [this] { return health(reporter); },
                     .date = [this] { return date(); },
@@ -216,7 +216,8 @@ void Log::flush(Uptime now, bool closing) {
 }
 
 void Log::on_message(DeviceId from, MessageKind kind, ByteView body, Uptime now) {
-  begin(now).network.on_message(from, kind, body);
+  Parts& parts = begin(now);
+  if (kind != MessageKind::record || !parts.books.near.on_hail(from, body)) parts.network.on_message(from, kind, body);
   finish();
 }
 

@@ -97,9 +97,9 @@ void ArchiveWatch::on_roster() {
   }
 }
 
-void ArchiveWatch::on_round(const net::Advert& advert) {
+void ArchiveWatch::on_round(const net::Advert& advert, Nanos date) {
   if (!store_.loaded()) return;
-  const bool is_back = ledger_.note_round(advert);
+  const bool is_back = ledger_.note_round(advert, date);
   const bool changed = note_edition(advert) || is_back;
   if (changed || context_.now >= review_at_) {
     review_all();

@@ -17,7 +17,8 @@ class ArchiveWatch {
                std::function<void(const LogId&)> on_surveyed)
       : context_(context), store_(store), archives_(archives), ledger_(ledger), on_surveyed_(std::move(on_surveyed)) {}
 
-  void on_round(const net::Advert& advert);
+  /// See `Ledger::note_round`.
+  void on_round(const net::Advert& advert, Nanos date);
   /// The roster has changed, or the store has opened.
   void on_roster();
   /// Entries of an earlier start have come back from holders.

@@ -26,17 +26,19 @@ DeviceId gateway_of(const Copy& copy) { return copy.way.empty() ? copy.device : 
 
 }  // namespace
 
-bool Ledger::note_round(const net::Advert& advert) {
+bool Ledger::note_round(const net::Advert& advert, Nanos date) {
+  const Nanos made = static_cast<Nanos>(std::min<std::uint64_t>(advert.round, INT64_MAX / 2 / net::kRoundUnit)) * net::kRoundUnit;
+  const Uptime began = context_.now - std::clamp<Nanos>(std::max<Nanos>(date, 0) - made, 0, kWordLasts);
   const bool failed = advert.archive_failed();
   const auto is_its = [&](const Copy& copy) { return is_archive(copy) && gateway_of(copy) == advert.gateway; };
-  const bool was_struck_out = std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : context_.now}).is_struck_out;
-  const auto date = [&](const Copy& copy) {
-    if (is_its(copy)) return failed ? kLongAgo : context_.now;
-    return is_archive(copy) && copy.edition == advert.edition ? std::max(copy.said, context_.now - kCableLag)
+  const bool was_struck_out = std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began}).is_struck_out;
+  const auto renewed = [&](const Copy& copy) {
+    if (is_its(copy)) return failed ? kLongAgo : std::max(copy.said, began);
+    return is_archive(copy) && copy.edition == advert.edition ? std::max(copy.said, began - kCableLag)
                                                               : copy.said;
   };
   for (const auto& [log, state] : store_.logs()) {
-    store_.date_copies(log, date);
+    store_.date_copies(log, renewed);
     if (failed) strike_out(log, is_its);
   }
   return was_struck_out && !failed;

@@ -47,8 +47,9 @@ class Ledger {
         events_(std::move(events)) {}
 
   /// A round renews its gateway's statements, and all that were made on its cable in the same edition. One that
-  /// tells of a failed archive refutes them. True if that archive has been struck out, and is back.
-  bool note_round(const net::Advert& advert);
+  /// tells of a failed archive refutes them. True if that archive has been struck out, and is back. Relays
+  /// may hold a round back, so it is dated against this device's `date`.
+  bool note_round(const net::Advert& advert, Nanos date);
   /// The archives in reach have been asked about a log, and these have answered. The word of any other lapses,
   /// unless its rounds are heard. One that had lapsed already is struck out.
   void note_inventory(const LogId& log, std::span<const Copy> answers);

@@ -397,7 +397,7 @@ void Mover::pay_archive(const CopyRule& rule, const Debt& whole) {
   if (bytes == 0) return;
   Replicator::Job job = job_for(rule, debt, bytes);
   // One entry shows as well as many whether a way has opened again.
-  if (archives_.progress().failures() > 1 && !archives_.flows()) job.bytes = 1;
+  if (archives_.progress().failures() > 0 && !archives_.flows()) job.bytes = 1;
   const std::optional<DeviceId> inward = archives_.first_relay();
   if (inward && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
       !(debt.places - state.far - replicator_.in_flight(debt.log, Way::away)).empty())

@@ -21,8 +21,12 @@ constexpr Nanos kLongestTightOnMains = 100 * kSecond;
 constexpr Nanos kLongestTightOnBattery = 3600 * kSecond;
 /// After a start, a neighbour that the disk names may take this long to be heard on a lossy radio.
 constexpr Nanos kFoundWithin = 12 * kSecond;
-/// A client that asks again this soon after its answer is behind, and is not held up by listening.
+/// A client that asks again this soon after its answer is behind, and waits only for the answer to a hail.
 constexpr Nanos kInAHurry = 200 * kMillisecond;
+/// Each is a whole message, which no packet is as short as.
+constexpr std::uint8_t kHail = 0;
+constexpr std::uint8_t kAnswerToAHail = 1;
+constexpr Nanos kHopsOfAHail = 16;
 constexpr Nanos kMuteFor = 30 * kSecond;
 constexpr Nanos kSlowFor = 10 * kSecond;
 constexpr Nanos kShortestRest = 2 * kSecond;
@@ -56,11 +60,11 @@ void NearCopies::on_shrunk(DeviceId neighbour) {
   }
 }
 
-std::vector<const RadioPeer*> NearCopies::willing(bool archived) const {
+std::vector<const RadioPeer*> NearCopies::willing(bool archived, bool is_alarm) const {
   std::vector<const RadioPeer*> peers;
   for (const RadioPeer& peer : context_.peers()) {
     const auto record = records_.find(peer.device);
-    if (record != records_.end() && (context_.now < record->second.left_alone_until ||
+    if (record != records_.end() && (context_.now < (is_alarm ? record->second.alarms_from : record->second.left_alone_until) ||
                                      (archived && context_.now < record->second.tight_until)))
       continue;
     if (!context_.is_revoked(peer.device)) peers.push_back(&peer);
@@ -101,6 +105,7 @@ void NearCopies::start(const StoredEntry& open, std::vector<Receipt> receipts, P
   flight->archived = flight->priority == Priority::bulk &&
                      store_.state(open.parcel.log).erased_by_holders().contains(open.parcel.seq);
   flight->done.push_back(std::move(done));
+  hail(*flight);
   look_at_ = context_.now;
 }
 
@@ -139,14 +144,39 @@ bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
   return true;
 }
 
+bool NearCopies::is_hurried(const Flight& flight) const {
+  return flight.priority == Priority::stamps && peers_ < most_peers_ && flight.started >= issued_short_at_ &&
+         flight.started - issued_short_at_ < kInAHurry &&
+         kHopsOfAHail * context_.air.hop_time(1) < context_.air.beacon_period();
+}
+
+void NearCopies::hail(Flight& flight) {
+  if (!is_hurried(flight) || !context_.air.send({.priority = Priority::stamps, .body = {kHail}})) return;
+  flight.has_hailed = true;
+  hailed_at_ = context_.now;
+}
+
+bool NearCopies::on_hail(DeviceId from, ByteView message) {
+  if (message.size() != 1) return false;
+  const RadioPeer* peer = context_.peer(from);
+  const Nanos period = context_.air.beacon_period();
+  if (peer != nullptr && context_.now - peer->heard < 2 * period) return true;
+  // Anybody can forge an answer, which costs a client no more than a round.
+  if (context_.now - hailed_at_ < period) gained_at_ = context_.now;
+  if (message[0] != kHail || context_.now < answers_at_) return true;
+  answers_at_ = context_.now + period / 4;
+  (void)context_.air.send({.priority = Priority::stamps, .body = {kAnswerToAHail}});
+  return true;
+}
+
 Uptime NearCopies::listen_until(const Flight& flight) const {
   const Nanos round = context_.air.beacon_period() * 3 / 2;
   if (flight.priority != Priority::stamps) return {};
   if (most_peers_ == 1 && surroundings_.listened() < kFoundWithin && store_.neighbours().size() > 1)
     return context_.now + round;
   if (peers_ >= most_peers_) return {};
-  const bool hurried = flight.started >= issued_short_at_ && flight.started - issued_short_at_ < kInAHurry;
-  return std::max(gained_at_, hurried ? Uptime{} : flight.started) + round;
+  const Nanos wait = flight.has_hailed ? kHopsOfAHail * context_.air.hop_time(1) : round;
+  return std::max(gained_at_ + round, flight.started + wait);
 }
 
 double NearCopies::cost_of(const Flight& flight, const RadioPeer& peer, const std::vector<DeviceId>& hoped) {
@@ -165,7 +195,7 @@ double NearCopies::cost_of(const Flight& flight, const RadioPeer& peer, const st
 }
 
 bool NearCopies::advance(Flights::iterator flight) {
-  std::vector<const RadioPeer*> left = willing(flight->archived);
+  std::vector<const RadioPeer*> left = willing(flight->archived, flight->open.entry.is_urgent());
   std::erase_if(left, [&](const RadioPeer* peer) {
     return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0;
   });
@@ -189,6 +219,7 @@ bool NearCopies::advance(Flights::iterator flight) {
     if (asked.ticket || context_.now < until)
       std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
   }
+  if (const Uptime until = listen_until(*flight); context_.now < until) next.no_later_than(until);
   look_at_.no_later_than(next);
   const auto cost = [&](const RadioPeer* peer) { return cost_of(*flight, *peer, hoped); };
   while (hoped.size() < wanted && !left.empty()) {
@@ -247,7 +278,8 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
   } else if (const Statement* said = outcome.by(holder); said != nullptr && said->no_room) {
     const Nanos tight_for = std::clamp(2 * record.tight_for, kShortestTight,
                                        context_.on_battery() ? kLongestTightOnBattery : kLongestTightOnMains);
-    if (!flight.archived) record = {true, context_.now + kDeclineLasts};
+    const Uptime alarms_from = flight.open.entry.is_urgent() ? context_.now + kDeclineLasts : record.alarms_from;
+    if (!flight.archived) record = {true, context_.now + kDeclineLasts, alarms_from};
     record.tight_for = flight.archived ? tight_for : kShortestTight;
     record.tight_until = context_.now + record.tight_for;
   } else {

@@ -44,6 +44,8 @@ class NearCopies {
   void wake();
   /// What it has signed for in attempts that are still open must be shown again.
   void on_shrunk(DeviceId neighbour);
+  /// Takes a hail or its answer. False for any other message.
+  bool on_hail(DeviceId from, ByteView message);
   void run();
   [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
 
@@ -56,6 +58,7 @@ class NearCopies {
   struct Record {
     bool full = false;
     Uptime left_alone_until;
+    Uptime alarms_from;  ///< The same for alarms, for which it keeps a reserve.
     int strikes = 0;  ///< Entries in a row that did not wait for it.
     Uptime slow_until;
     Uptime mute_until;
@@ -81,18 +84,22 @@ class NearCopies {
     bool archived = false;    ///< A holder has erased it, and only room to spare is asked for.
     bool air_failed = false;  ///< A neighbour that did sign was slow to.
     Uptime third_until;       ///< One of its two receipts is no witness, so a third is sought.
+    bool has_hailed = false;
   };
   using Flights = std::list<Flight>;
 
   void start(const StoredEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done);
   /// Whether it is an alarm within the ration.
   [[nodiscard]] bool goes_first(const Entry& entry) const;
-  [[nodiscard]] std::vector<const RadioPeer*> willing(bool archived) const;
+  [[nodiscard]] std::vector<const RadioPeer*> willing(bool archived, bool is_alarm = false) const;
   /// How long a neighbour is waited for before another is asked too.
   [[nodiscard]] Nanos patience(const Flight& flight) const;
   [[nodiscard]] Nanos wait_for(const Flight& flight, const Ask& asked) const;
+  [[nodiscard]] bool is_hurried(const Flight& flight) const;
   /// Until when it is worth listening for a neighbour that has been lost.
   [[nodiscard]] Uptime listen_until(const Flight& flight) const;
+  /// A healed cut looks like a cut until the next beacon. A client that cannot wait for that has the device ask.
+  void hail(Flight& flight);
   /// False once the flight has nothing more to wait for.
   bool advance(Flights::iterator flight);
   /// Of asking this neighbour beside those that are hoped for.
@@ -133,6 +140,8 @@ class NearCopies {
   std::size_t most_peers_ = 0;
   Uptime gained_at_;
   Uptime issued_short_at_;
+  Uptime hailed_at_ = kLongAgo;
+  Uptime answers_at_;  ///< When it may next answer a hail.
   // Of the pass over entries that are short of copies:
   Place cursor_;
   bool catching_up_ = false;

@@ -1,0 +1,55 @@
+# One ledger of dated statements, and one assessment
+
+Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s,
+where it did for 100 s, ten minutes or six hours. Its stamps are copied again within about two minutes, where that took twelve. No stored format changed.
+
+## The problem
+
+"Exposed" was worked out twice. Reports left out gateways that were silent when asked, and the sender counted them, so stamps were reported and not copied (R925).
+And nothing was dated: a gateway counted until some event made the device ask again. Each missing event was a bug (R520).
+
+## What a statement needs
+
+Each archive's `Copy` has the time of its last word, and the *edition* of the gateway through which that came. The difficulty is to renew it at no cost in air,
+as most devices never hear the second gateway that has their entries.
+
+| way | cost | verdict |
+| --- | --- | --- |
+| Each device asks each two rounds | a question and an answer for each device and log, which nothing merges | not built |
+| Adverts list the gateways that are out of touch | a sealed district has more than one frame holds | not built |
+| A gateway changes its edition when it loses touch with another | one inventory for each device, for each loss of a cable | chosen |
+
+So a round with the same edition vouches for the whole cable, as of 12 s before it began.
+
+## Three states, not two
+
+| a word is | reported | sent again |
+| --- | --- | --- |
+| recent | clear | no |
+| lapsed: 96 s old | exposed, and `clear` is null | no; the archives are asked |
+| refuted: its archive has failed, or is silent while others answer | exposed | yes, as the statement is struck out |
+
+Sending on a mere lapse was rejected on paper. A fall cuts every device behind it off from its gateways, and each would copy its whole history, up to 256 MiB,
+while the accident's stamps wait, and fill the room that its neighbours need for the next 96 hours. For the same reason a lapse is not passed on to holders.
+
+Striking out replaced a list of doubted archives that each user had to remember to apply. Being wrong costs one batch, as any answer lists all that the archive has.
+
+## Wrong guesses
+
+- Adding one to the edition. Both sides of a cut then came to the same sum, and each vouched for the other. It now changes by chance.
+- Dating a round by its arrival. Relays hold a far gateway's round back until nearer ones are lost, so a dead gateway's round came 11 s after its death.
+  The seeded test of drawn losses found that. Rounds are dated by their numbers; a device with a wrong date only asks more often.
+- Letting a silent archive run out its 96 s. A failed archive behind a fall was then reported later than before. Silence to an answered inventory now ends the word at once.
+
+## Mended with it
+
+| fault | rule | test |
+| --- | --- | --- |
+| Copies were erased on an old word (R802) | Each erase has a deadline, a minute from the question or the collector's last request. A collector's word is passed on only during its visit, or beside a gateway's of the last 16 s | `OldWord.*`, `LateHolder.*` |
+| Holders sent far copies for ever that nobody would take, as they had not signed for them | Sender and holder use one test, `may_hand_on`. What fails it is no longer this device's to answer for | `holders_resend_refused_copies.py` |
+| Passing vehicles made a calm mine report exposure | Holders ask the archives after 36 s of a vehicle's silence, and their word ends the duty | `passing_vehicles_raise_false_exposure.py` |
+| A busy device lost its copies after 42 to 76 hours of a cut | The limit at which archived copies are erased is apart from the one at which copies are refused. Alarms have the last 32nd | `a_long_cut_fills_the_loan.py`, `Space.AHolderThatIsFullStillTakesAnAlarm` |
+| One copy just after a heal (R428) | A client in a hurry has the device hail its neighbours, and wait 16 hops. Where that is over a beacon period, it listens for the beacons as any other does | `NearDebt.AStampJustAfterACutHeals*` |
+
+Offering the entry itself to the last holders would do for a hail, but the radio has forgotten them by then. Among sleepers, a client that asks one stamp
+after another of a device with fewer than two neighbours now gets about one a second. Requests that are made together still share an entry.

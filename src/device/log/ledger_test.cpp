@@ -1,0 +1,115 @@
+// Nothing is counted, erased or left unsent on a word that is out of date.
+#include <gtest/gtest.h>
+
+#include "device/log/copies/ledger.h"
+#include "device/log/test_mesh.h"
+
+namespace meshtime {
+namespace {
+
+/// Whether the disks and archives that run would keep a stamp through any fall, if one gateway lies.
+bool is_really_clear(const LogMesh& mesh, const StampResult& issued) {
+  int archives = 0;
+  for (const LogMesh::Node& node : mesh.nodes) archives += node.log && mesh.archived(node.device, {issued}) > 0;
+  std::vector<DeviceId> holders = mesh.holders_of(issued);
+  std::erase_if(holders, [&](DeviceId device) { return !mesh.nodes[device].log; });
+  return archives > 1 || holders.back() - holders.front() >= kDevicesInAFall;
+}
+
+class DrawnLosses : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(DrawnLosses, OfGatewaysNeverMakeAStampFalselyClearAndAreMadeUpFor) {
+  Random draw(GetParam());
+  const std::vector<DeviceId> gateways{0, 14, 31};
+  LogMesh mesh(32, GetParam(), {gateways.begin(), gateways.end()}, 3);
+  mesh.survey();
+  mesh.loss = 0.1;
+  for (const DeviceId gateway : gateways) mesh.nodes[gateway].cabled = draw.unit() < 0.7;
+  mesh.run(kClearWithin);
+  const auto issuer = static_cast<DeviceId>(1 + draw.below(5));
+  std::vector<StampResult> issued;
+  for (int turn = 0; turn < 5; ++turn) {
+    issued.push_back(mesh.await(mesh.stamp(issuer)));
+    mesh.run(draw.below(2 * kClearWithin));
+    const DeviceId gateway = gateways[static_cast<std::size_t>(draw.below(3))];
+    mesh.nodes[gateway].archive = {};
+    mesh.nodes[gateway].tallies.clear();
+    mesh.nodes[gateway].disk = {};
+    mesh.stop(gateway);
+    mesh.run(kClearWithin / 2);
+    for (const StampResult& one : issued)
+      EXPECT_TRUE(mesh.get(issuer, one.id).clear != true || is_really_clear(mesh, one)) << turn;
+    mesh.run(Ledger::kWordLasts - kClearWithin / 2);
+    for (const StampResult& one : issued)
+      EXPECT_TRUE(mesh.report(issuer).exposed > 0 || is_really_clear(mesh, one)) << turn;
+    mesh.run(2 * kClearWithin);
+    for (const StampResult& one : issued) EXPECT_TRUE(is_really_clear(mesh, one)) << turn;
+    mesh.start(gateway);
+    mesh.run(kClearWithin);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DrawnLosses, testing::Range<std::uint64_t>(1, 9));
+
+TEST(OldWord, OfAGatewayThatIsOnlyHeardOfByCableLastsWhileTheCableDoes) {
+  LogMesh mesh(26, 1, {0, 25}, 3);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 8) != (b < 8); };
+  mesh.run(5 * kClearWithin);
+  mesh.await(mesh.stamp(3));
+  mesh.run(kClearWithin);
+  for (int second = 0; second < 600; ++second, mesh.run(kSecond)) ASSERT_EQ(mesh.report(3).exposed, 0U) << second;
+  mesh.stop(25);
+  mesh.run(kClearWithin + 10 * kSecond);
+  EXPECT_EQ(mesh.report(3).exposed, 1U);
+}
+
+TEST(OldWord, OfTheArchivesErasesNothingAfterAPause) {
+  for (const bool pauses : {false, true}) {
+    LogMesh mesh(5, 1, {3, 4});
+    mesh.run(30 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 10);
+    mesh.run(LogMesh::kUntilAllIsWritten);
+    LogMesh::Node& node = mesh.nodes[0];
+    node.limits.own_bytes = 1000;
+    mesh.start(0);
+    // Only an answer with a proof allows erasing.
+    std::optional<std::pair<DeviceId, Bytes>> answer;
+    bool has_asked = false;
+    for (const DeviceId gateway : {3U, 4U}) {
+      mesh.nodes[gateway].on_packet = [&](Bytes& message) {
+        for (Reader in(message); in.ok() && !in.rest().empty();) {
+          const net::Packet packet = net::read_packet(in);
+          has_asked = has_asked || !decode_request(packet.body).value_or(Request{}).compared.empty();
+        }
+        return true;
+      };
+    }
+    node.on_packet = [&](Bytes& message) {
+      if (has_asked && !answer) answer.emplace(mesh.sent.back().first, message);
+      return !answer;
+    };
+    for (const Nanos end = mesh.now + 2 * kClearWithin; !answer && mesh.now < end;) mesh.run(kMillisecond);
+    ASSERT_TRUE(answer);
+    std::unique_ptr<Log> frozen = std::move(node.log);
+    mesh.stop(3);
+    mesh.stop(4);
+    mesh.run(pauses ? 2 * kClearWithin : kSecond);
+    node.log = std::move(frozen);
+    node.log->on_message(answer->first, MessageKind::record, answer->second, node.now());
+    mesh.run(kSecond);
+    EXPECT_EQ(mesh.on_disk(0, issued), pauses ? issued.size() : 0U);
+  }
+}
+
+TEST(Space, AHolderThatIsFullStillTakesAnAlarm) {
+  LogMesh mesh(3);
+  mesh.nodes[1].limits.bytes_per_issuer = 400'000;
+  mesh.start(1);
+  mesh.run(10 * kSecond);
+  for (int left = 2000; left > 0 && mesh.stamp_many(0, 1)[0].copies == 3;) --left;
+  ASSERT_EQ(mesh.stamp_many(0, 1)[0].copies, 2);
+  EXPECT_EQ(mesh.alarm(0).first.copies, 3);
+}
+
+}  // namespace
+}  // namespace meshtime
