@@ -35,12 +35,6 @@ bool lacks_a_survey(const Trial& trial) {
   return parse_scenario(trial.toml(100), trial.layout_csv).surveyed < 1;
 }
 
-/// The open bug R221: this mine's only way to a gateway loses 60% of its frames for 58 s, and two stamps that
-/// were made just before are late.
-bool is_late_behind_lossy_links(const TrialResult& result) {
-  return name_of(result.trial) == "seed = 9100566" && result.late_stamps <= 2;
-}
-
 /// Late stamps on a slow radio are an open bug, which may show in two trials, and one in ten. None may be
 /// `stuck`. They may show in `more` for lack of a survey.
 void expect_to_pass(const std::vector<Trial>& trials, std::size_t more = 0) {
@@ -48,8 +42,7 @@ void expect_to_pass(const std::vector<Trial>& trials, std::size_t more = 0) {
   for (TrialResult& result : run_all(trials)) {
     late += std::erase_if(result.failures, [&](const std::string& failure) {
       return failure.starts_with("not_clear") &&
-             (has_a_slow_radio(result.trial) || is_late_behind_lossy_links(result) ||
-              (more > 0 && lacks_a_survey(result.trial)));
+             (has_a_slow_radio(result.trial) || (more > 0 && lacks_a_survey(result.trial)));
     });
     EXPECT_THAT(result.failures, testing::IsEmpty()) << name_of(result.trial);
   }

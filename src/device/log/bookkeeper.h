@@ -41,33 +41,35 @@ class Bookkeeper {
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes, network.lifeline};
   FarPlaces far_places{context, store, replicator, network.surroundings};
-  Ledger ledger{context, store, network.surroundings, far_places,
-    {.on_issuer_absent = [this](const LogId& log) { archive_watch.adopt(log); },
-     .on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
+  Ledger ledger{context,
+                store,
+                network.surroundings,
+                far_places,
+                {.on_issuer_absent = [this](const LogId& log) { archive_watch.adopt(log); },
+                 .on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
   ArchiveWatch archive_watch{context, store, archives, ledger, [this](const LogId& log) { mover.wake(log); }};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   CatchUp catch_up{context, store, restorer, network.surroundings};
   KeyBook keys{context, store};
   TryFinder finder{context, store, keys, catch_up};
   Pruner pruner{context, store, archives, archive_watch, keys};
-  Holder holder{
-      context,
-      store,
-      pruner,
-      network.forwarder,
-      {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
-       .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
-       .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); }}};
+  Holder holder{context,
+                store,
+                pruner,
+                network.forwarder,
+                {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
+                 .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
+                 .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
   OverdueCopies overdue{context, store};
   LeftBehind left_behind{context, store};
-  HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings, ledger, archive_watch};
+  HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
+                    ledger,  archive_watch};
   Relapses relapses{context, store, replicator, ledger};
-  Mover mover{context,    store,
-              replicator, network.surroundings,
-              archives,   archive_watch,
-              watch,      ledger,     [this] {
-        return issuer.sign_checkpoint(); }};
+  Mover mover{
+      context, store, replicator, network.surroundings, archives, archive_watch, watch, ledger, [this] {
+        return issuer.sign_checkpoint();
+      }};
   Clearance clearance{context, ledger, watch, archive_watch};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};

@@ -10,7 +10,8 @@ namespace {
 /// Whether the disks and archives that run would keep a stamp through any fall, if one gateway lies.
 bool is_really_clear(const LogMesh& mesh, const StampResult& issued) {
   int archives = 0;
-  for (const LogMesh::Node& node : mesh.nodes) archives += node.log && mesh.archived(node.device, {issued}) > 0;
+  for (const LogMesh::Node& node : mesh.nodes)
+    archives += node.log && mesh.archived(node.device, {issued}) > 0;
   std::vector<DeviceId> holders = mesh.holders_of(issued);
   std::erase_if(holders, [&](DeviceId device) { return !mesh.nodes[device].log; });
   return archives > 1 || holders.back() - holders.front() >= kDevicesInAFall;
@@ -57,7 +58,8 @@ TEST(OldWord, OfAGatewayThatIsOnlyHeardOfByCableLastsWhileTheCableDoes) {
   mesh.run(5 * kClearWithin);
   mesh.await(mesh.stamp(3));
   mesh.run(kClearWithin);
-  for (int second = 0; second < 600; ++second, mesh.run(kSecond)) ASSERT_EQ(mesh.report(3).exposed, 0U) << second;
+  for (int second = 0; second < 600; ++second, mesh.run(kSecond))
+    ASSERT_EQ(mesh.report(3).exposed, 0U) << second;
   mesh.stop(25);
   mesh.run(kClearWithin + 10 * kSecond);
   EXPECT_EQ(mesh.report(3).exposed, 1U);

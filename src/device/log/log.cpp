@@ -217,7 +217,8 @@ void Log::flush(Uptime now, bool closing) {
 
 void Log::on_message(DeviceId from, MessageKind kind, ByteView body, Uptime now) {
   Parts& parts = begin(now);
-  if (kind != MessageKind::record || !parts.books.near.on_hail(from, body)) parts.network.on_message(from, kind, body);
+  if (kind != MessageKind::record || !parts.books.near.on_hail(from, body))
+    parts.network.on_message(from, kind, body);
   finish();
 }
 

@@ -77,7 +77,8 @@ struct CopyLimits {
 
   /// Near these, archived copies are erased. The rest is kept for an outage, in which nothing can be.
   [[nodiscard]] CopyLimits in_calm() const {
-    return {std::min(bytes_per_issuer, std::uint64_t{256} << 20U), std::min(bytes, std::uint64_t{1} << 30U), own_bytes};
+    return {std::min(bytes_per_issuer, std::uint64_t{256} << 20U), std::min(bytes, std::uint64_t{1} << 30U),
+            own_bytes};
   }
 };
 

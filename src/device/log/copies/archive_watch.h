@@ -15,7 +15,11 @@ class ArchiveWatch {
   /// `on_surveyed` is called once the archives have said what they have of a log.
   ArchiveWatch(Context& context, LogStore& store, Archives& archives, Ledger& ledger,
                std::function<void(const LogId&)> on_surveyed)
-      : context_(context), store_(store), archives_(archives), ledger_(ledger), on_surveyed_(std::move(on_surveyed)) {}
+      : context_(context),
+        store_(store),
+        archives_(archives),
+        ledger_(ledger),
+        on_surveyed_(std::move(on_surveyed)) {}
 
   /// See `Ledger::note_round`.
   void on_round(const net::Advert& advert, Nanos date);

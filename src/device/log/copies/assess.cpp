@@ -12,9 +12,9 @@ RangeSet freeable_at_holders(const LogState& state, Uptime since, bool collector
   return collector_is_here ? collected - (state.archived() - vouched) : collected & vouched;
 }
 
-Need assess(const Facts& facts) {
+Assessment assess(const Facts& facts) {
   const LogState& state = facts.state;
-  Need need{state, facts.stream, facts.duty == Duty::issuer, state.archived()};
+  Assessment need{state, facts.stream, facts.duty == Duty::issuer, state.archived()};
   if (facts.duty == Duty::holder) return need;
   const RangeSet answered_for = need.own ? state.stored : state.stored & state.entrusted;
   const auto underground = [&](Uptime since) {
@@ -29,14 +29,16 @@ Need assess(const Facts& facts) {
   RangeSet owed = need.unproven | state.unwritten;
   if (facts.has_gateways) owed = owed | (need.alarms - held_twice(state.copies, Copy::Kind::archive));
   // An issuer cannot speak for entries that have yet to come back to its disk.
-  if (const RangeSet absent = RangeSet(0, state.end) - state.stored - state.erased; need.own && !absent.empty())
+  if (const RangeSet absent = RangeSet(0, state.end) - state.stored - state.erased;
+      need.own && !absent.empty())
     owed = owed | (absent - safely_archived(state.copies));
   need.first_owed = owed.empty() ? state.end : owed.first();
   return need;
 }
 
-bool Need::is_clear(Seq seq) const {
-  return own && ((state.stored - state.unwritten - exposed) | (state.erased - state.unrefillable())).contains(seq);
+bool Assessment::is_clear(Seq seq) const {
+  return own &&
+         ((state.stored - state.unwritten - exposed) | (state.erased - state.unrefillable())).contains(seq);
 }
 
 }  // namespace meshtime

@@ -29,7 +29,7 @@ struct Facts {
 };
 
 /// Reports, clients, holders and the sender all go by this. What is not proven clear is exposed.
-struct Need {
+struct Assessment {
   const LogState& state;
   Stream stream = Stream::stamps;
   bool own = false;
@@ -45,7 +45,7 @@ struct Need {
   [[nodiscard]] bool is_clear(Seq seq) const;
 };
 
-Need assess(const Facts& facts);
+Assessment assess(const Facts& facts);
 
 /// The places that a visiting collector has, or that two archives or a collector's have vouched for `since`.
 RangeSet at_the_surface(const LogState& state, Uptime since);

@@ -48,7 +48,7 @@ TEST(Assess, AnEntryIsExposedUnlessRecentWordsOrAProofSayOtherwise) {
                       .duty = trial % 2 == 0 ? Duty::issuer : Duty::heir,
                       .spread = {proven, proven | any_places(random, 0.3)},
                       .recent_from = Uptime{random.below(100)}};
-    const Need need = assess(facts);
+    const Assessment need = assess(facts);
     for (Seq seq = 0; seq < kEntries; ++seq) {
       const bool is_mine = state.stored.contains(seq) && (need.own || state.entrusted.contains(seq));
       const bool is_underground = is_mine && !is_vouched_for(state, seq, kLongAgo);

@@ -25,8 +25,8 @@ class Clearance {
     Uptime until;
   };
 
-  /// Asks for the words that the entry lacks. Returns until when they are worth waiting for: one who is silent
-  /// keeps only the first client waiting.
+  /// Asks for the words that the entry lacks. Returns until when they are worth waiting for: one who is
+  /// silent keeps only the first client waiting.
   Uptime seek_words(const Place& place);
 
   Context& context_;

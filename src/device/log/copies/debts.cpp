@@ -16,7 +16,9 @@ RangeSet exposed_and_unarchived(const LogStanding& log) {
   return unarchived(log) & (log.stream == Stream::journal ? RangeSet(0, log.pressing.end()) : log.pressing);
 }
 RangeSet only_on_neighbours(const LogStanding& log) { return log.pressing - log.hemmed_in - log.archived; }
-RangeSet on_one_gateways_word(const LogStanding& log) { return (log.pressing - log.hemmed_in) & log.archived; }
+RangeSet on_one_gateways_word(const LogStanding& log) {
+  return (log.pressing - log.hemmed_in) & log.archived;
+}
 template <Stream stream>
 RangeSet own_backlog(const LogStanding& log) {
   return log.own && log.stream == stream ? unarchived(log) - log.pressing : RangeSet();

@@ -19,12 +19,14 @@ struct Terrain {
 };
 
 /// What the rules go by.
-struct LogStanding : Need {
+struct LogStanding : Assessment {
   RangeSet hemmed_in;  ///< They want a far copy, for which no way is long enough.
   RangeSet pressing;   ///< Those of the unspread for which more can be done.
 
-  LogStanding(Need need, RangeSet no_way)
-      : Need(std::move(need)), hemmed_in(std::move(no_way)), pressing(unspread - (hemmed_in & archived)) {}
+  LogStanding(Assessment need, RangeSet no_way)
+      : Assessment(std::move(need)),
+        hemmed_in(std::move(no_way)),
+        pressing(unspread - (hemmed_in & archived)) {}
 };
 
 /// Each batch costs a dozen messages, whatever it holds, so entries wait for company.

@@ -180,10 +180,11 @@ RangeSet HolderWatch::spared_of(const Acknowledgement& notice, const Key& holder
   const LogState& state = store_.state(notice.log);
   const bool is_fresh = context_.now < fresh_until_ && net::contains(just_collected_, notice.last);
   // While the archives are being asked, their last word may be out of date.
-  const Uptime since = !archives_.takes_at(notice.log, false).is_set() ? context_.now + kSecond
-                       : context_.now - (is_fresh ? Ledger::kWordLasts : 2 * kRecentEpoch);
-  const RangeSet freed = freeable_at_holders(state, since, is_fresh) - state.lost -
-                         state.spared_at(holder.second, holder.first);
+  const Uptime since = !archives_.takes_at(notice.log, false).is_set()
+                           ? context_.now + kSecond
+                           : context_.now - (is_fresh ? Ledger::kWordLasts : 2 * kRecentEpoch);
+  const RangeSet freed =
+      freeable_at_holders(state, since, is_fresh) - state.lost - state.spared_at(holder.second, holder.first);
   RangeSet spared = RangeSet(notice.first, notice.end) - freed;
   if (spared.ranges().size() > kMaxStatedRanges)
     spared.add({spared.ranges()[kMaxStatedRanges - 1].first, spared.end()});
@@ -272,8 +273,9 @@ void HolderWatch::list_contacts() {
     auto& [key, contact] = *known;
     if (key.first != kNear && now >= contact.check_at) {
       contact.check_at = next_check();
-      contact.to_check = contact.to_check || ledger_.audit_of(key.second).proven == kLongAgo || !context_.on_battery() ||
-                         now >= watched_until_ || now - contact.checked >= kCheckWatchedOnBattery;
+      contact.to_check = contact.to_check || ledger_.audit_of(key.second).proven == kLongAgo ||
+                         !context_.on_battery() || now >= watched_until_ ||
+                         now - contact.checked >= kCheckWatchedOnBattery;
     }
     if (!is_gone(key, contact)) continue;
     if (!vehicle || (key.first == kNear && is_parked_since(contact.in_reach))) give_up(key);
@@ -461,8 +463,12 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       // A neighbour sends the entry itself.
                       const bool proven = said->proof == proof || (!outcome.supplied.empty() &&
                                                                    outcome.supplied[0].parcel.seq == seq);
-const bool failed_before = std::exchange(ledger_.audit_of(key.second),
- {.on_trial = !proven, .failed = !proven, .proven = proven ? context_.now : kLongAgo, .proven_log = log}).failed;
+                      const bool failed_before = std::exchange(ledger_.audit_of(key.second),
+                                                               {.on_trial = !proven,
+                                                                .failed = !proven,
+                                                                .proven = proven ? context_.now : kLongAgo,
+                                                                .proven_log = log})
+                                                     .failed;
                       // One that has lost anything is asked about all its logs.
                       if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
                       if (proven) return;

@@ -23,14 +23,16 @@ class HolderWatch {
   static constexpr std::size_t kMaxContacts = 256;
 
   HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
-              CatchUp& catch_up, net::Surroundings& surroundings, Ledger& ledger, const ArchiveWatch& archives)
+              CatchUp& catch_up, net::Surroundings& surroundings, Ledger& ledger,
+              const ArchiveWatch& archives)
       : context_(context),
         store_(store),
         replicator_(replicator),
         restorer_(restorer),
         catch_up_(catch_up),
         surroundings_(surroundings),
-        ledger_(ledger), archives_(archives) {}
+        ledger_(ledger),
+        archives_(archives) {}
 
   /// The neighbour may have lost copies, or has failed to supply what it said that it has.
   void doubt(DeviceId neighbour);
@@ -86,7 +88,7 @@ class HolderWatch {
     bool to_check = false;
     Uptime checked;
     std::optional<Place> to_prove;  ///< In place of one by chance.
-    std::optional<Place> page;  ///< Where the inventory that is under way goes on.
+    std::optional<Place> page;      ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
     /// Once for each notice that it was told of in vain. It keeps copies that it cannot link to a
     /// collector's.

@@ -27,11 +27,16 @@ DeviceId gateway_of(const Copy& copy) { return copy.way.empty() ? copy.device : 
 }  // namespace
 
 bool Ledger::note_round(const net::Advert& advert, Nanos date) {
-  const Nanos made = static_cast<Nanos>(std::min<std::uint64_t>(advert.round, INT64_MAX / 2 / net::kRoundUnit)) * net::kRoundUnit;
+  const Nanos made =
+      static_cast<Nanos>(std::min<std::uint64_t>(advert.round, INT64_MAX / 2 / net::kRoundUnit)) *
+      net::kRoundUnit;
   const Uptime began = context_.now - std::clamp<Nanos>(std::max<Nanos>(date, 0) - made, 0, kWordLasts);
   const bool failed = advert.archive_failed();
-  const auto is_its = [&](const Copy& copy) { return is_archive(copy) && gateway_of(copy) == advert.gateway; };
-  const bool was_struck_out = std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began}).is_struck_out;
+  const auto is_its = [&](const Copy& copy) {
+    return is_archive(copy) && gateway_of(copy) == advert.gateway;
+  };
+  const bool was_struck_out =
+      std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began}).is_struck_out;
   const auto renewed = [&](const Copy& copy) {
     if (is_its(copy)) return failed ? kLongAgo : std::max(copy.said, began);
     return is_archive(copy) && copy.edition == advert.edition ? std::max(copy.said, began - kCableLag)
@@ -73,7 +78,8 @@ void Ledger::strike_out(const LogId& log, const std::function<bool(const Copy&)>
 }
 
 void Ledger::note_entries(const LogId& log) {
-  if (is_current(log)) births_[static_cast<std::size_t>(log.stream)].note(store_.state(log).end, context_.now);
+  if (is_current(log))
+    births_[static_cast<std::size_t>(log.stream)].note(store_.state(log).end, context_.now);
 }
 
 Uptime Ledger::birth_of(const LogId& log, Seq seq) const {
@@ -108,15 +114,16 @@ Spread Ledger::spread(const LogId& log) const {
   return {state.far - (doubted - sure), state.far};
 }
 
-Need Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
+Assessment Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
   const LogState& state = store_.state(log);
   const Uptime recent_from = now - kWordLasts;
-  const bool may_matter = duty != Duty::holder && !(state.stored - at_the_surface(state, recent_from)).empty();
-  Need need = meshtime::assess({state, log.stream, duty, may_matter ? spread(log) : Spread{}, recent_from,
-                                context_.is_small_mine(), context_.has_gateways()});
+  const bool may_matter =
+      duty != Duty::holder && !(state.stored - at_the_surface(state, recent_from)).empty();
+  Assessment need = meshtime::assess({state, log.stream, duty, may_matter ? spread(log) : Spread{},
+                                      recent_from, context_.is_small_mine(), context_.has_gateways()});
   invariant((need.unspread - need.exposed).empty(), "what is owed a copy is reported as exposed");
   invariant(need.unspread.empty() || need.first_owed <= need.unspread.first(),
-                  "holders answer for all that is owed a copy");
+            "holders answer for all that is owed a copy");
   return need;
 }
 
@@ -154,7 +161,8 @@ std::vector<const Copy*> Ledger::far_copies(const Place& place) const {
 
 bool Ledger::has_proven(const Copy& far, const LogId& log, Nanos within) const {
   const auto found = audits_.find(far.device);
-  return found != audits_.end() && found->second.proven_log == log && found->second.proven >= context_.now - within;
+  return found != audits_.end() && found->second.proven_log == log &&
+         found->second.proven >= context_.now - within;
 }
 
 // The entry is read between the word and the answer, which may take a second.
@@ -164,7 +172,8 @@ std::optional<bool> Ledger::is_clear(const Place& place) const {
   const Spread lie = spread(place.log);
   const std::vector<const Copy*> copies = far_copies(place);
   const auto is_fresh = [&](const Copy* far) { return has_proven(*far, place.log, kProofIsFresh + kSecond); };
-  if (seems_clear && lie.proven.contains(place.seq) && !copies.empty() && std::ranges::all_of(copies, is_fresh))
+  if (seems_clear && lie.proven.contains(place.seq) && !copies.empty() &&
+      std::ranges::all_of(copies, is_fresh))
     return true;
   const bool may_be = seems_clear || is_at_the_surface(place, kLongAgo) || lie.enough.contains(place.seq);
   return may_be ? std::nullopt : std::optional(false);
@@ -209,12 +218,14 @@ void Ledger::run() {
   for (const auto& [log, state] : store_.logs()) {
     const bool diskless = diskless_.contains(log.device);
     if (state.entrusted.empty() || (context_.peer(log.device) != nullptr && !diskless)) continue;
-    // A vehicle that has driven on cannot say that its entries are clear, so the archives' word ends the duty.
+    // A vehicle that has driven on cannot say that its entries are clear, so the archives' word ends the
+    // duty.
     const bool is_vehicle = context_.is_vehicle(log.device);
     if (is_vehicle) store_.relieve(log, assess(log, Duty::heir, context_.now).first_owed, false);
     if (state.entrusted.empty()) continue;
     const auto known = before.find(log.device);
-    const Absence last = known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
+    const Absence last =
+        known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
     Absence& absence = absent_.try_emplace(log.device, last).first->second;
     const Nanos silence = context_.now - absence.since;
     // An alarm cannot wait until that is sure.

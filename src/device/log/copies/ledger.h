@@ -8,8 +8,8 @@
 
 namespace meshtime {
 
-/// The statements themselves are the store's `Copy`s. This dates them, and strikes out those that are refuted,
-/// which makes their entries owed again. Every conclusion is drawn afresh by `assess`.
+/// The statements themselves are the store's `Copy`s. This dates them, and strikes out those that are
+/// refuted, which makes their entries owed again. Every conclusion is drawn afresh by `assess`.
 class Ledger {
  public:
   /// An archive's word outlasts one lost round of a gateway's, and not two.
@@ -46,12 +46,12 @@ class Ledger {
         places_(places),
         events_(std::move(events)) {}
 
-  /// A round renews its gateway's statements, and all that were made on its cable in the same edition. One that
-  /// tells of a failed archive refutes them. True if that archive has been struck out, and is back. Relays
-  /// may hold a round back, so it is dated against this device's `date`.
+  /// A round renews its gateway's statements, and all that were made on its cable in the same edition. One
+  /// that tells of a failed archive refutes them. True if that archive has been struck out, and is back.
+  /// Relays may hold a round back, so it is dated against this device's `date`.
   bool note_round(const net::Advert& advert, Nanos date);
-  /// The archives in reach have been asked about a log, and these have answered. The word of any other lapses,
-  /// unless its rounds are heard. One that had lapsed already is struck out.
+  /// The archives in reach have been asked about a log, and these have answered. The word of any other
+  /// lapses, unless its rounds are heard. One that had lapsed already is struck out.
   void note_inventory(const LogId& log, std::span<const Copy> answers);
   Audit& audit_of(DeviceId far_holder) { return audits_[far_holder]; }
   void end_audit(DeviceId far_holder) { audits_.erase(far_holder); }
@@ -65,7 +65,7 @@ class Ledger {
   void run();
 
   [[nodiscard]] Duty duty_to(const LogId& log) const;
-  [[nodiscard]] Need assess(const LogId& log) const { return assess(log, duty_to(log), context_.now); }
+  [[nodiscard]] Assessment assess(const LogId& log) const { return assess(log, duty_to(log), context_.now); }
   [[nodiscard]] Exposure exposure(Uptime now) const;
   /// Nothing says how old an entry of another start is, so it is taken to be overdue.
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
@@ -90,7 +90,7 @@ class Ledger {
     bool lost = false;
   };
 
-  [[nodiscard]] Need assess(const LogId& log, Duty duty, Uptime now) const;
+  [[nodiscard]] Assessment assess(const LogId& log, Duty duty, Uptime now) const;
   [[nodiscard]] Spread spread(const LogId& log) const;
   [[nodiscard]] bool is_in_doubt(DeviceId far_holder) const;
   [[nodiscard]] bool has_lapsed(const Copy& copy, const LogState& state) const;

@@ -39,7 +39,7 @@ Terrain Mover::terrain() const {
 }
 
 LogStanding Mover::standing_of(const LogId& log) const {
-  Need need = ledger_.assess(log);
+  Assessment need = ledger_.assess(log);
   RangeSet hemmed_in = need.unspread.empty() ? RangeSet() : far_.hemmed_in(log, need.unspread);
   return {std::move(need), std::move(hemmed_in)};
 }

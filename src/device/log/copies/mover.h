@@ -12,7 +12,8 @@ namespace meshtime {
 class Mover {
  public:
   Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
+        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const Ledger& ledger,
+        std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),

@@ -64,8 +64,9 @@ std::vector<const RadioPeer*> NearCopies::willing(bool archived, bool is_alarm) 
   std::vector<const RadioPeer*> peers;
   for (const RadioPeer& peer : context_.peers()) {
     const auto record = records_.find(peer.device);
-    if (record != records_.end() && (context_.now < (is_alarm ? record->second.alarms_from : record->second.left_alone_until) ||
-                                     (archived && context_.now < record->second.tight_until)))
+    if (record != records_.end() &&
+        (context_.now < (is_alarm ? record->second.alarms_from : record->second.left_alone_until) ||
+         (archived && context_.now < record->second.tight_until)))
       continue;
     if (!context_.is_revoked(peer.device)) peers.push_back(&peer);
   }
@@ -278,7 +279,8 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
   } else if (const Statement* said = outcome.by(holder); said != nullptr && said->no_room) {
     const Nanos tight_for = std::clamp(2 * record.tight_for, kShortestTight,
                                        context_.on_battery() ? kLongestTightOnBattery : kLongestTightOnMains);
-    const Uptime alarms_from = flight.open.entry.is_urgent() ? context_.now + kDeclineLasts : record.alarms_from;
+    const Uptime alarms_from =
+        flight.open.entry.is_urgent() ? context_.now + kDeclineLasts : record.alarms_from;
     if (!flight.archived) record = {true, context_.now + kDeclineLasts, alarms_from};
     record.tight_for = flight.archived ? tight_for : kShortestTight;
     record.tight_until = context_.now + record.tight_for;

@@ -59,7 +59,7 @@ class NearCopies {
     bool full = false;
     Uptime left_alone_until;
     Uptime alarms_from;  ///< The same for alarms, for which it keeps a reserve.
-    int strikes = 0;  ///< Entries in a row that did not wait for it.
+    int strikes = 0;     ///< Entries in a row that did not wait for it.
     Uptime slow_until;
     Uptime mute_until;
     Uptime no_witness_until;  ///< It has failed to bear out an entry that another did.
@@ -98,7 +98,8 @@ class NearCopies {
   [[nodiscard]] bool is_hurried(const Flight& flight) const;
   /// Until when it is worth listening for a neighbour that has been lost.
   [[nodiscard]] Uptime listen_until(const Flight& flight) const;
-  /// A healed cut looks like a cut until the next beacon. A client that cannot wait for that has the device ask.
+  /// A healed cut looks like a cut until the next beacon. A client that cannot wait for that has the device
+  /// ask.
   void hail(Flight& flight);
   /// False once the flight has nothing more to wait for.
   bool advance(Flights::iterator flight);

@@ -102,8 +102,8 @@ void Pruner::follow_links(const Acknowledgement& acknowledgement, const RangeSet
     if (!linked.empty()) store_.note_collected(same, linked);
     if (queue_.size() >= kMaxQueued) return done();
     const LogState& state = store_.state(log);
-    add({log, (state.collected & RangeSet(same.first, same.end)) - spared - state.awaited - state.uncollected, until,
-         std::move(done)});
+    add({log, (state.collected & RangeSet(same.first, same.end)) - spared - state.awaited - state.uncollected,
+         until, std::move(done)});
   };
   store_.load(acknowledgement.log, {end - 1, end}, Check::none, std::move(step));
 }
@@ -153,18 +153,20 @@ void Pruner::free_if_needed() {
 
 void Pruner::survey(const LogId& log, RangeSet::Range span) {
   surveying_ = true;
-  context_.disk.read(
-      {place_range(log, span.first, span.end, kMaxBlockRows)},
-      [this, log, span, asked = store_.state(log).stored & RangeSet(span)](DiskResult& block) {
-        EntrySignatures here = block.rows.empty() ? EntrySignatures() : signatures_in(block.rows[0]);
-        RangeSet compared;
-        for (const auto& [seq, signature] : here) compared.add({seq, seq + 1});
-        surveying_ = archives_.survey(
-            log, span, compared,
-            [this, log, asked, compared, here = std::move(here), until = context_.now + kWordLasts](const Archives::Result& result) {
-              on_survey(log, asked, result, safely_archived(with_the_same(log, here, compared, result)), until);
-            });
-      });
+  context_.disk.read({place_range(log, span.first, span.end, kMaxBlockRows)},
+                     [this, log, span, asked = store_.state(log).stored & RangeSet(span)](DiskResult& block) {
+                       EntrySignatures here =
+                           block.rows.empty() ? EntrySignatures() : signatures_in(block.rows[0]);
+                       RangeSet compared;
+                       for (const auto& [seq, signature] : here) compared.add({seq, seq + 1});
+                       surveying_ = archives_.survey(
+                           log, span, compared,
+                           [this, log, asked, compared, here = std::move(here),
+                            until = context_.now + kWordLasts](const Archives::Result& result) {
+                             on_survey(log, asked, result,
+                                       safely_archived(with_the_same(log, here, compared, result)), until);
+                           });
+                     });
 }
 
 std::vector<Copy> Pruner::with_the_same(const LogId& log, const EntrySignatures& here,
@@ -266,7 +268,8 @@ void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::
   const bool alone = rows.empty();
   context_.disk.write_alone(keys, std::move(rows),
                             [this, keys, log, places, bytes, alone](DiskResult& result) {
-                              if (!result.error.empty() && !alone && context_.now < queue_.front().until) return erase(keys, places, bytes, false);
+                              if (!result.error.empty() && !alone && context_.now < queue_.front().until)
+                                return erase(keys, places, bytes, false);
                               const bool done = result.error.empty();
                               if (done || !result.skipped_rows) error_ = result.error;
                               store_.note_erased(log, done ? places : RangeSet(), done ? bytes : 0);

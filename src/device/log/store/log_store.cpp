@@ -598,7 +598,8 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
   copy.held = copy.held & RangeSet(0, state(log).end);
   if (copy.kind >= Copy::Kind::archive) copy.held = copy.held - (state(log).bettered & state(log).stored);
   if (known == nullptr && copy.held.empty()) return;
-  if (known != nullptr && known->held == copy.held && known->way == copy.way && known->short_by == copy.short_by) {
+  if (known != nullptr && known->held == copy.held && known->way == copy.way &&
+      known->short_by == copy.short_by) {
     Copy& same = add_copy(logs_[log], copy, false);
     same.said = copy.said;
     same.edition = copy.edition;
@@ -800,7 +801,8 @@ bool LogStore::has_room(const OpenedEntry& open, bool archived) const {
   const std::uint64_t for_own = std::min(kRoomForOwnStamps, lent_.bytes);
   return fits_index && fits(usage.bytes + bytes, limits.bytes_per_issuer) &&
          fits(lent_.bytes + bytes, limits.bytes) &&
-         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom : for_own - (is_alarm ? for_own / 4 : 0));
+         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom
+                                      : for_own - (is_alarm ? for_own / 4 : 0));
 }
 
 bool LogStore::is_nearly_full(const LogId& log) const {
