@@ -1,5 +1,7 @@
 # Budgets for what is sent because something is late
 
+Each rule that sends because something is late has a budget, which took a crowded junction from 38% of stamps clear in time to 80% or more.
+
 [The first trials](traffic-that-feeds-on-lateness.md) changed one rule at a time, and cured nothing. These began by counting what each class sent, and what each call found. They are in `experiments/air/budgets.patch`. Figures are simulated, one for each seed from 1, and those seeds were tuned on. Near capacity a run either drains or does not, so only large differences count.
 
 ## Where the air went

@@ -1,5 +1,9 @@
 # Calling sleepers before sending to them
 
+A short call before each train halved a stamp's wait. Nothing helped in a blast.
+
+**Status:** Replaced by [one owner of the air](one-owner-of-the-air.md), which kept the calls.
+
 ## Problem
 
 On the field radio a stamp waited 0.7 to 1.3 s at p99, against a limit of 0.5. A trace of every frame showed why. A train sent into a shared window

@@ -1,5 +1,7 @@
 # Rivals are counted, not guessed
 
+Beacons state what each device has waiting, and senders rest by that count. Ten of twelve new small mines then served.
+
 This replaces [the back-off by estimated rivals](sharing-the-air.md).
 
 ## The problem

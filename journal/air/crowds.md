@@ -1,5 +1,9 @@
 # More neighbours than a beacon can serve
 
+A device in a crowd exchanges time only with the partners nearest in number, so 16 neighbours no longer stop the time.
+
+**Status:** Partly replaced: small frames now serve [eight partners](echoes-in-small-frames.md), not six.
+
 ## Problem
 
 With 16 neighbours on 116-byte frames, `experiments/crowds/small.toml` had no time after 160 s, at 40 frames a second. A beacon served four or five readers. The rest went stale, which made beacons longer and

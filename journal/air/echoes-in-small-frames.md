@@ -1,5 +1,7 @@
 # More echoes in a small frame
 
+Shorter echoes make room for eight partners, which took a crowd from 228 µs to 101.
+
 ## Problem
 
 A beacon of 116 bytes served five of its eight readers in a troubled mine. The rest lapsed under loss, and then cost introductions and greetings, which cost stamps their air.

@@ -1,5 +1,7 @@
 # Why a group could not cross a crowd
 
+The edge of a spreading group demands the air for time, which doubled how far a group gets in a crowd.
+
 ## The problem
 
 Grids and levels on four to six channels had no time after four minutes. On sixteen, `dense-level.toml` took 177 s, at 50 frames a second from each device.

@@ -1,5 +1,7 @@
 # Changing slots and groups among sleepers
 
+A device claims a slot before it moves its turn, and names a new group by a check: a cold start went from 2,569 µs to 222.
+
 ## Problem
 
 A sleeper listens only where it expects a beacon, on a channel that changes each round. The first design on that radio was calm once it had settled, but it settled slowly or never.

@@ -1,5 +1,9 @@
 # One owner of the air
 
+One layer schedules all traffic, with cells and channels by each device's own uptime. The rival never synchronized on the working radio.
+
+**Status:** Partly replaced: [trains](trains.md) and [counted rivals](counted-rivals.md) took the place of its transfers and back-off.
+
 ## Problem
 
 Each kind of traffic had its own schedule, retries and budget, all on one channel. Alone, each met its figures. On the radio of `working-district.toml`, with switching

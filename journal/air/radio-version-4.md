@@ -1,5 +1,9 @@
 # Version 4 of the radio protocol
 
+All of 0.4's changes to the frames went into one version, which narrowed intervals and made the median stamp a sixth slower.
+
+**Status:** Replaced by the frames of 0.5, with [trains](trains.md) and [two instants in a claim](../time/two-instants-in-a-claim.md).
+
 All changes to the wire went into one version. Devices of versions 3 and 4 ignore each other, and say so.
 
 | where | what | for |

@@ -1,6 +1,8 @@
 # Sharing the air by estimated rivals
 
-[Counted rivals](counted-rivals.md) have replaced this.
+A back-off by estimated rivals beat fixed turns, but left one channel worse than before.
+
+**Status:** Replaced by [counted rivals](counted-rivals.md).
 
 ## The problem
 

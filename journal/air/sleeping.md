@@ -1,5 +1,9 @@
 # How the radio sleeps
 
+Short, frequent listening windows took the median device from 5.15 mA to 1.07.
+
+**Status:** Partly replaced: [each device's own cells](one-owner-of-the-air.md) took the place of shared windows.
+
 ## Problem
 
 At commit `e60ecac` the median device of `field.toml` drew 5.15 mA, of which 4.56 was a receiver that never slept: five months on a D cell.

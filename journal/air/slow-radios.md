@@ -1,5 +1,7 @@
 # Staying near the limit on a slow, lossy radio
 
+Beacons that enclose a neighbour's took a slow, lossy radio from 12 to 19 times its limit to about 4.
+
 ## Problem
 
 `slow-radio.toml` was 12 to 19 times its limit at p99, and 5 was required. The first guess was that doubt about rates fed on itself, and that claiming an older instant would cure it. On paper

@@ -1,5 +1,9 @@
 # Spreading a group among sleepers
 
+Seven cures took an heir's crossing of 40 sleeping hops from 45 s to 13.5, and holdover from 29% to none.
+
+**Status:** Partly replaced by [one owner of the air](one-owner-of-the-air.md) and [turning the sweep](../time/turning-the-sweep.md).
+
 ## Problem
 
 On the 802.15.4 radio, one lying member put a tunnel of 40 hops in holdover for up to half of a run. Its heir took 45 s to reach the far end, and the parent's lease ended first.

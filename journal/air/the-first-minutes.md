@@ -1,5 +1,7 @@
 # Late stamps in a mine's first minutes
 
+No trial got a mine's first stamps clear in time without costing its time, so none was kept.
+
 After [the budgets](budgets-for-late-traffic.md), most late stamps of R170 and R252 are those made while the mine seeks its first time. No trial below cured that without costing the time something, so none was kept. They are in `experiments/air/starts.patch`. Figures are simulated, one for each seed, and runs are chaotic.
 
 ## Where the air goes

@@ -1,5 +1,7 @@
 # Why dense mines and busy roads lost their time
 
+Dense mines lost their time for want of room for echoes. Encores, and links that bear gaps, took a level from 2,640 µs to about 270.
+
 Version 0.4 had no time in a dense level with 15 vehicles, and the target's mine broke into 90 groups with no fault. The guesses were that slots ran out, that vehicles disturbed slots,
 and that 100 hops were too many for a lease. All three were wrong.
 

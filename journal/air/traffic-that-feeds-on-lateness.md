@@ -1,5 +1,9 @@
 # Traffic that feeds on its own lateness
 
+Three rules send more when something is late, and changing one at a time cured none.
+
+**Status:** Replaced by [the budgets](budgets-for-late-traffic.md).
+
 Three rules send more when something is late, and so make it later. The first trials cured none; [the budgets](budgets-for-late-traffic.md) came after them. The cases are in `tests/bugs/air/`, and the trials in `experiments/air/lateness.patch`. Figures are simulated, one for each seed from 1. Runs are chaotic, so only large differences count. Rows marked * are an independent tester's (a model), on 0.5.
 
 ## Votes are doubled for ten minutes

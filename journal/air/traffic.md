@@ -1,5 +1,7 @@
 # Vehicles that gather on a ramp
 
+Serving vehicles in a frame of their own keeps fixed devices tight among five vehicles each, though only 56 to 82% of the vehicles are.
+
 ## The problem
 
 In a run of the target, ramps choked from about 300 s, even where there had been no accident. Vehicles that drive between random places gather there: by a rough count, two to five for each fixed device.

@@ -1,5 +1,7 @@
 # Trains, and queued answers
 
+Up to twelve pieces share one answer, which raised a tunnel from 7.6 witnessed stamps a second to 9.1.
+
 ## The problem
 
 A saturated gateway received for 12% of its time. Each piece waited for its own answer, 15% of answers are lost, and a relay spent most of its time finding a neighbour and losing it again.

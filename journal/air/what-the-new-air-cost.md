@@ -1,5 +1,9 @@
 # What the new air cost
 
+Trains and the first back-off made five cases worse, and showed that one seed near its limit proves nothing.
+
+**Status:** A measurement of its day.
+
 [Trains](trains.md), the new back-off and the [extra frames for time](time-is-never-starved.md) changed every seeded simulation. These got worse than in 0.4, and were listed as open bugs. [Counted rivals](counted-rivals.md) have since cured the first three.
 
 | case | now | what was tried | bug |

@@ -1,5 +1,9 @@
 # A revocation has a date on each clock
 
+A revocation was dated on three clocks, and a record held only against its own.
+
+**Status:** Replaced by [covers](revocation-by-covers.md).
+
 A revocation is compared with three clocks: true time (a record's or receipt's bounds), the mine's (a record with no such bounds), and the signing computer's (the sources of its seals).
 An update had two dates, both meant as true time. Each fix of O64, O65, V39, V91 and V97 bent one of them towards another clock, and so broke a comparison with the clock that it had left.
 

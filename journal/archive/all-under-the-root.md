@@ -1,5 +1,7 @@
 # All that a bundle shows is under its root
 
+Findings are leaves under the seal's root, and both verifiers derive every other byte of a bundle.
+
 ## The problem
 
 Version 0.4 put further findings in an excerpt's row `S 0`, which no root covers, so that seals of 0.3 could still be used under stricter rules.

@@ -1,5 +1,9 @@
 # An authority that is under inquiry, or has lost its key
 
+A spare key can only name a successor, and a revocation spared records that were witnessed or sealed before it.
+
+**Status:** Partly replaced: [covers](revocation-by-covers.md) now decide which records stand.
+
 ## Problem
 
 `roster revoke --effective` reaches back, as it must for a stolen device. An operator used it to void a sealed record that four neighbours had signed for.

@@ -1,5 +1,9 @@
 # Auditing and tracing from an archive
 
+An audit takes two passes over each log, and a trace works bounds out again from links alone.
+
+**Status:** Partly replaced: [segments](segments.md) took the place of a store for each issuer.
+
 ## Problem
 
 An audit must check everything in memory that does not grow, on all cores, although the busiest device issues a ninth of all stamps

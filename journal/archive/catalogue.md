@@ -1,5 +1,7 @@
 # A question costs what its answer holds
 
+An index in the user's cache took a timeline of ten seconds from 166 s of processor to 2.
+
 ## The problem
 
 Every command read every log, and each seal stored every item's summary again. With 2.2 million stamps, a timeline of ten seconds took 166 s of CPU.

@@ -1,5 +1,7 @@
 # Checking a bundle by making it again
 
+The second verifier works out every cell of a bundle again, and compares the texts.
+
 ## Problem
 
 The bundle's verifier checked that each claim followed from the records. So any weaker claim passed, and so did any text that was no claim:

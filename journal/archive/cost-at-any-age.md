@@ -1,5 +1,7 @@
 # The same cost at any age
 
+With 22 million stamps every goal is met, but a question still costs a little for each segment.
+
 ## The problem
 
 With 20 million stamps, [the first measurements](catalogue.md#measured) missed four goals: a gateway's intake, `seal`, `collect`, and the disk once seals were counted. A first seal took 3 GB.

@@ -1,5 +1,7 @@
 # Comparing times only on a scale that they share
 
+Two times are compared only on a scale that both have, and the answer may be unknown.
+
 Flags, findings and the dates of keys were all compared as bare numbers, whether those were mesh time, true time or a group's time. After a blackout, or
 with no feed, these are minutes or days apart.
 

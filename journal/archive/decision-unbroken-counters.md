@@ -1,5 +1,7 @@
 # Where a counter carries time
 
+A counter carries time only along stretches in which neighbours are shown to have watched it.
+
 Notes, `compare`, `trace`, `backdated` and `overlap` each trusted a device's counter over long spans, and each in its own way. Now `CounterBook` cuts each
 start into unbroken stretches, and they all ask it. docs/inquiry.md has the rule.
 

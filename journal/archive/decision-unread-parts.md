@@ -1,5 +1,9 @@
 # What clears an unread source
 
+A failed reading stayed a fault until the archive held all that it might have missed.
+
+**Status:** Replaced by [signed heads](signed-heads.md).
+
 The rule: a failed reading says what it may have missed, as places in logs. It stays a fault until the archive holds all of them. No date, path, device number or likeness between sources decides.
 
 Six fixes in turn had tried to tell whether a later source was the same as the failed one, and no older: by its path, its root, its first source, a mark in a file `written`, the lines listed since, and

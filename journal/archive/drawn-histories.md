@@ -1,5 +1,7 @@
 # Drawn histories of an archive
 
+Whole programs play drawn histories on a disk that knows what was synced, which found five faults that scripts had missed.
+
 Each bug of erasing, skipping or tearing had a script, and each script had one order of events. The rules needed a test that draws the order.
 
 | option | for and against |

@@ -1,5 +1,9 @@
 # One judgement of a stamp
 
+The audit's pass over a log is the one judge of a stamp, and no command orders one that is in doubt.
+
+**Status:** Partly replaced: [a lone accuser](surveyed-neighbourhoods.md) may give only a caution, and lateness has one [from 20 s](whose-word-an-order-is.md).
+
 ## Problem
 
 A record that verifies can still be false: its issuer's crystal may have failed a moment before. In `just-before-a-flag.toml` a crystal runs

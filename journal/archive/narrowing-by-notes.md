@@ -1,5 +1,7 @@
 # Narrowing stamps after a split
 
+Notes tie both sides' stamps to the ends of a split, and order 98% of pairs within 10 s, from 75%.
+
 ## Problem
 
 In `six-hours-small.toml` the cut-off side's mine-wide half-width reaches 13 s. Of a million pairs of stamps within 10 s of each other,

@@ -1,5 +1,7 @@
 # One arrival for each item
 
+Each item keeps one place in the order of arrival through losses and merges, so cursors neither skip nor repeat.
+
 The stream, the mirror and the catalogue all go by the order of arrival. An item with no arrival is hidden from them, and one with two comes twice.
 
 | case | options | chosen |

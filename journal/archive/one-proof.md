@@ -1,5 +1,7 @@
 # One proof for every deletion
 
+One function proves a copy, by syncing it and reading it from the disk, before any command gives another up.
+
 Independent testers (models) lost stamps in five ways that had one shape. Each command that gave a copy up had its own idea of "read back": a list, a file in memory, pages that were not yet written, or a question that had merely been asked.
 
 `src/archive/proof.h` now owns it. The files are synced, both the kernel's and SQLite's pages are dropped, and the items are read. A file with any damage proves nothing, even of its sound rows, since it is about to be rebuilt.

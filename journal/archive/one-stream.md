@@ -1,5 +1,7 @@
 # One archive, and one stream
 
+A mirror pulls from every gateway over TLS, and consumers get each event once by a cursor that they keep.
+
 ## Problem
 
 Records ended in dozens of gateways' folders, and an archive could only be asked about spans of time. An event that is cut off arrives late, under its old time.

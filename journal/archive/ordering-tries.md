@@ -1,5 +1,7 @@
 # Ordering the tries of an event
 
+An event's tries are ordered only where that is proven, and an excerpt carries what the judgement read.
+
 Six finds had one root: which try stands for an event was decided from whatever stamps lay at hand, on whatever scale each had. A verified bundle reversed an order by 21 s, and `compare` another by 5 s.
 
 | option | outcome |

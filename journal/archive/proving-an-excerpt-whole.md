@@ -1,5 +1,7 @@
 # Proving that an excerpt is whole
 
+Each device's hash tree carries the hull of its times, which proves that nothing in a span was left out.
+
 ## Problem
 
 An excerpt with 21 of its 283 records left in it audited as SOUND. Hash links show a hole between two entries, but not a missing end, and

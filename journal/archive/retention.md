@@ -1,5 +1,7 @@
 # Giving records up
 
+Each of four commands that give a copy up must leave the record elsewhere, and leave word of that.
+
 Four commands take a copy of a record away: `collect --free`, `collect --keep-days`, `mirror --relieve` and `segments retire`. Each must leave the record somewhere, and leave word of that.
 
 ## Freeing a device

@@ -1,5 +1,7 @@
 # Revocation goes by covers
 
+The authority signs which entries of a revoked device it still trusts, and no clock decides.
+
 Replaces [a date on each clock](a-revocation-has-a-date-on-each-clock.md).
 
 ## The problem

@@ -1,5 +1,9 @@
 # Segments
 
+One open file takes every device's rows and is closed into segments, which took a gateway from 200 entries a second to about 3,000.
+
+**Status:** Partly replaced: the open file is [a plain log](whole-commits.md), not SQLite.
+
 ## The problem
 
 An archive had one SQLite store for each device. A gateway committed each lone entry to its own file: 130 to 200 a second, and 48 kB written for each. A store of 2 GB stopped all archiving

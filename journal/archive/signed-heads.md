@@ -1,5 +1,7 @@
 # An archive is complete only up to signed heads
 
+Each issuer signs the length of its log, and whatever may lie past that is named as an open tail.
+
 This replaces `decision-unread-parts.md`.
 
 ## The problem

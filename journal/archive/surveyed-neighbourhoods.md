@@ -1,5 +1,7 @@
 # Nearness goes by surveyed links
 
+Two receipts count together only if the signed survey puts their signers in one neighbourhood.
+
 ## The problem
 
 The assumption is one liar in a neighbourhood, but any two receipts counted. So two liars anywhere refuted a true record, and three vouched for a false one (V5). An archive judged nearness by

@@ -1,5 +1,7 @@
 # Whole commits in the open file
 
+The open file is a log that is only appended to, so no reader or copier meets half a commit.
+
 Readers of an archive take no lock, so they can meet a commit that has stalled or was cut, and a copier can get pages of many commits. Version 0.5 kept the open file in SQLite, kept any sound row, and guessed from the journal's header whether the last commit had ended. Six finds came of that guess.
 
 | option | for and against |

@@ -1,5 +1,7 @@
 # Whose word an order is
 
+An order is kept, and graded by whether it holds even if an issuer lied.
+
 ## Problem
 
 A device captured its counter, waited for a neighbour's shot, and stamped a file 40 s later at the captured reading. The file held the digest of the

@@ -1,5 +1,7 @@
 # A header that states the old page size
 
+Salvage overrules a header's page size where the pages show another.
+
 Found by a tester of the fixes (a model). With byte 16 of a volume changed from 0x10 to 0x04, readers found 0 of 200 stamps, and the gateway mended the
 volume into an empty one. The released programs did the same.
 

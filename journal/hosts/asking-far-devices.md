@@ -1,5 +1,7 @@
 # Asking far devices
 
+A question carries its own tree and answers carry MACs, so one gateway hears afresh from 400 sleepers within 10 s.
+
 ## Problem
 
 A GO rested on each device's last report, up to 55 s old. On 24 real daemons it was still given 23 s after a controller was killed. Nor could a far device's neighbours be fetched.

@@ -1,5 +1,9 @@
 # Read every calendar chip, and find the edge of its second
 
+The daemon reads every real-time clock, ignores one from before 2025, and finds the edge of its second.
+
+**Status:** Partly replaced: it no longer follows one chip, as [all are judged together](chips-judged-together.md).
+
 ## The problem
 
 The daemon went by the chip from which Linux set its clock, under one name for all chips. Many boards have two, and Linux prefers the processor's own, which has no battery. After a blackout six such hosts said ±1 s, and were nearly two minutes wrong.

@@ -1,5 +1,7 @@
 # Chips are judged together
 
+A blackout is timed by the hull of all chips that may have run on, and by none if they disagree or one is missing.
+
 ## Problem
 
 Nothing says which chip has the battery. The daemon chose one, and [four ways](../bugs/time/chip-with-no-battery-times-a-blackout.md) led it to the wrong one.

@@ -1,5 +1,7 @@
 # What a gateway can tell an operator
 
+Reports name two neighbours in turn and all that are lost, so a gateway tells dead devices from late ones.
+
 ## Problem
 
 A gateway knew only who had reported. So a dead device, a stretch behind a fall, a busy radio and a second gateway with no cable all read

@@ -1,5 +1,9 @@
 # The CPU of a daemon
 
+A daemon's processor time goes on waking and the kernel, so MACs saved only 4% of it.
+
+**Status:** A measurement of its day.
+
 ## Problem
 
 The median process should take 0.15% of a core. Half of 0.1.0's time was in signatures, so MACs were expected to halve it.

@@ -1,5 +1,7 @@
 # Fitting a small chip
 
+The core builds without exceptions and replays a tape on a Cortex-M4, but misses its goals for code, memory and time.
+
 **Problem.** The core was meant for battery devices and had never been held to one. Patched by hand, 0.2 took at least 664 KB of code, over 400 KB of RAM
 and 4.4 million instructions a second. The goals were 400 KB, 128 KB and 2 million. All three are still missed.
 

@@ -1,5 +1,7 @@
 # Holding the firmware image down
 
+Shared sorts and linker options took tens of kilobytes off the firmware, which still grew to 745 KB.
+
 Chained receipts, dense trails and recovery took the image from 675 KB to over 727, against a guard of 690. No function is over 11 KB, so the cure had to be general.
 The core grew between these trials, so each row is against the image just before it.
 

@@ -1,5 +1,7 @@
 # Hundreds of gateways
 
+Gateways find each other from one address and tell each other their issuers, so 200 meet in 13 s.
+
 ## Problem
 
 A mine of 20,000 devices has about 200 gateways. Four things grew too fast with that.

@@ -1,5 +1,7 @@
 # Joining in one visit
 
+A newcomer knocks until a sleeper's search hears it, which takes one visit and costs other devices nothing.
+
 ## Problem
 
 Tried as a new user, a device took seven steps in two visits: one to fetch its key, and one to bring the roster. Doing it by radio has three difficulties.

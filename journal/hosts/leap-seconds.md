@@ -1,5 +1,7 @@
 # Leap seconds
 
+Past the end of the list of leap seconds nothing is called UTC, with 60 days' notice.
+
 ## Problem
 
 The built-in table converted every time, and tzdata's list was only used to doubt a feed of UTC. With a feed of TAI and a

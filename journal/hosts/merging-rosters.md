@@ -1,5 +1,7 @@
 # Merging two histories of the roster
 
+The authority signs one history that carries the other, which heals a forked roster with no visit.
+
 ## Problem
 
 Two copies of an authority can sign across a cut, and [nothing can prevent it](../bugs/verdicts/v8-two-histories.md). The cure was to visit every device of one side, and to keep two archives for good.

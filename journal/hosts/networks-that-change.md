@@ -1,5 +1,7 @@
 # Dark gateways, replugged adapters and IPv6 sources
 
+A dark gateway gets one datagram a round, and link-local addresses follow an adapter's name.
+
 ## Dark gateways
 
 A gateway's configuration lists addresses, and not whose they are. A message for an unheard gateway went to every unclaimed address, so k dark gateways cost k² datagrams every 2 s. Each waits 3 s for ARP, charged to the one socket.

@@ -1,5 +1,7 @@
 # Passing on the time
 
+After a partial reboot neighbours tell their bounds, so two survivors bring the time back.
+
 After a partial reboot some devices know mesh time, and the voters that need it do not. Bounds could reach them only through the datum's members.
 
 | option | verdict |

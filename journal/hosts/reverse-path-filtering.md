@@ -1,5 +1,7 @@
 # Neighbours behind a reverse-path filter
 
+A host whose filter drops IPv4 asks its neighbours to send by IPv6 too.
+
 ## Problem
 
 A radio interface needs no address. If the host has one elsewhere, Linux borrows it as the source of a multicast. A receiver with

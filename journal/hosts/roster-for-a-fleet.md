@@ -1,5 +1,9 @@
 # One change of the roster's format
 
+One packed codec carries zones, positions and links, at 27 bytes a device.
+
+**Status:** Partly replaced: an old copy of the list is [now refused](../../docs/roster.md#the-spreadsheet) if it undoes a move.
+
 ## Problem
 
 Zones, coordinates, surveyed links, covers, retirements, names and roles each say something of single devices, and some say it of all 20,000. Every byte crosses every radio,

@@ -1,5 +1,9 @@
 # The roster as a mapped file with a chain of updates
 
+The roster is a mapped list with hash-linked updates, and opens in about 5 ms for 20,000 devices.
+
+**Status:** Partly replaced: [covers](../archive/revocation-by-covers.md) took the place of a revocation's date.
+
 ## Problem
 
 Every device needs every other's public key, since a certificate carries votes from anywhere in the mine. With 20,000 devices

@@ -1,5 +1,7 @@
 # Changing the voters
 
+Seats change one at a time, each on proof that a quorum has left the last seating, and only to devices that answer a census.
+
 ## Problem
 
 Two quorums that share no sound voter can each certify a mine-wide time, which breaks the first promise. Yet the voters must change:

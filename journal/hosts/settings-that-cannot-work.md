@@ -1,5 +1,7 @@
 # Settings that cannot work
 
+`roster init` refuses under 22 spare bytes a second, or frames of over 35 ms, as such mines do not stay synchronized.
+
 ## Problem
 
 `roster init --max-frame-bytes 102 --frames-per-s 0.1` made a mine that never synchronized, and ratings cannot be changed afterwards.

@@ -1,5 +1,7 @@
 # The shared page
 
+Clients read the time from two slots in `/dev/shm`, with no system call, and notice a suspend.
+
 ## Problem
 
 A client must read the time with no system call, and must get no wrong answer when the daemon is paused or restarted,

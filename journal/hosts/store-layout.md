@@ -1,5 +1,7 @@
 # The store's layout, and what it does about damage
 
+A store is SQLite with a rollback journal and page checksums, at seven times the flash writes of the log that lost rows.
+
 ## Problem
 
 The device sees its disk as an ordered map. Most commits hold one or two rows, the disk is often flash, and after an

@@ -1,5 +1,7 @@
 # Switches that are off by default
 
+A switch is off if it claims something of the hardware, risks a last copy, or needs an address.
+
 Each has a comment beside it that says what it gains, why it is off and when to turn it on. Nothing was measured for those comments: they quote what the
 journal already had, and say so where it had nothing.
 

@@ -1,5 +1,7 @@
 # Alarms, cells and a map in the control room
 
+Gateways pass each other whole signed alarms, and the page draws 20,000 devices in under half a second.
+
 ## Problem
 
 An alarm reached two archives and no screen. Nothing said which cells to change, and a table of 8,000 rows does not show where a fall is.

@@ -1,5 +1,7 @@
 # A manual that a newcomer can enter
 
+Sorting each sentence by who needs it took the manual from 53,000 words to 25,000, half of that by moving rules to the formats.
+
 ## The problem
 
 At `9b12d20c` the manual had about 53,000 words beside the formats. Each fix had added its condition to a page, so the pages restated the code, with its tuned numbers, and went stale with it.

@@ -1,5 +1,7 @@
 # From kernel timestamps to the counter
 
+Kernel timestamps are converted at the rate that `adjtimex` declares if the clocks confirm it: 28 µs at 14 hops, against 226.
+
 ## Problem
 
 Linux stamps packets on `CLOCK_REALTIME`. The counter is `CLOCK_MONOTONIC_RAW`. Whatever steers the host's clock can

@@ -1,5 +1,9 @@
 # Which transmit timestamp is early enough
 
+A driver's timestamp counts only on interfaces that are known not to copy frames, and the rest pay 3 µs a hop.
+
+**Status:** Partly replaced: the driver must also be [on a list of early ones](timestamp-conversion.md), and the daemon [allowed to see filters](../../docs/daemon.md#timestamps).
+
 ## Problem
 
 Five sound daemons flagged each other when one of them sat on a Linux bridge with a slow second port. A bridge copies a

@@ -1,5 +1,7 @@
 # Trying upgrades with real builds
 
+Tests upgrade running daemons from real older builds. From 0.4 the time is away for 22 to 48 s.
+
 ## From 0.4
 
 A saved store shows that data opens. It cannot show that the time survives, which rests on the host's raw clock running on between the two daemons. So the test builds 42c1d7e, unoptimised, and upgrades eight running daemons in turn,

@@ -1,5 +1,9 @@
 # Upgrading without a leap
 
+A calendar is believed once for the state of 0.1, so an upgrade does not put the mine 20 minutes ahead.
+
+**Status:** Partly replaced: since [the ceiling is never lowered](../time/saving-every-half-minute.md), a mine [goes through 0.4](../../docs/upgrading.md) to keep its time.
+
 ## Problem
 
 Version 0.1 saved its time every ten minutes, against the calendar. Its rosters do not rate calendars, so they count as worthless, and the last time

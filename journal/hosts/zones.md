@@ -1,5 +1,7 @@
 # Zones, in place of reading places
 
+The authority signs each device's zones, and every doubt takes a device into a GO's question.
+
 ## Problem
 
 `mine --place` guessed which devices a few words meant. Each round of rules found a wording that left a dead device out of a GO ([O90](../bugs/operating/o90-go-leaves-out-an-open-stretch.md)),

@@ -1,5 +1,9 @@
 # The baseline
 
+The first whole run of 161 processes had a half-width of 70 µs and a stamp wait of 34 ms.
+
+**Status:** A measurement of its day.
+
 Tag `baseline`, commit `952215d62a2ddd04d8b42b8bee91adb2d5a1e9e8`: the first on which `one-tunnel.toml` ran from start
 to finish as processes.
 

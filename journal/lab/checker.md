@@ -1,5 +1,7 @@
 # How the checker decides that intervals agree
 
+One exact pass in order of true time decides whether all intervals fit one time line.
+
 ## The problem
 
 Promise 1 reads as "intervals of one instant overlap". In a run of processes no two answers share an instant, and a stamp

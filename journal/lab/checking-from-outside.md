@@ -1,5 +1,7 @@
 # Checking from outside
 
+A witness brackets each request with the host's clock, and judges the promises with only what a user has.
+
 The lab's checker takes each reading's true instant from the lab's own oscillator model, and its rows from the lab's own
 client. A mistake in either would hide a fault. Nor can the lab cut a real machine's power. So the witness
 ([docs/reliability.md](../../docs/reliability.md)) has only what a user has: the socket, the command and the host's clock.

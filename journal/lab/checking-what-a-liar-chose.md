@@ -1,5 +1,7 @@
 # Checking a start, a first rate and a loss
 
+The checker holds a mine's start, first rate and recovery to limits that a liar cannot excuse.
+
 ## The problem
 
 A review wrote liars that found a datum. One started the mine 59 minutes ahead for good, and one moved its rate by 237 ppm. The checker

@@ -1,5 +1,7 @@
 # Drawing a mine that has no coordinates
 
+Tunnels are laid out at right angles and drawn on one canvas, with no library.
+
 ## The problem
 
 A layout gives lengths and junctions only. At one scale its tunnels cross: in `kestrel-deep.csv` levels are 300 m apart and

@@ -1,6 +1,8 @@
 # A shared air between processes
 
-Lockstep has since replaced the waits of the last section, and the hosts' clocks are now kept together: see [late hosts](late-hosts.md) and [faults of whole hosts](faults-of-hosts.md).
+Each process runs the radio's model for itself, so no host's delay enters a timestamp.
+
+**Status:** Partly replaced: [lockstep](late-hosts.md) took the place of its last section's waits, and the hosts' clocks are [kept together](faults-of-hosts.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Expected failures
 
+Each open bug is one small file that names its test and its failure, and the known issues are written from those.
+
 Each open bug needs a test that shows it, and a line in the README. Both must stay true as bugs are fixed.
 
 | option | outcome |

@@ -1,5 +1,7 @@
 # Faults of whole hosts
 
+Hosts step their clocks forward to each other, and log a pause or partition only on evidence that it was no overload.
+
 ## The problem
 
 On twelve machines the hosts' clocks strayed by up to 23 ms, as their offsets were measured once. The lab also knew nothing of a host that was paused or cut off, so its checker blamed the devices.

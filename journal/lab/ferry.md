@@ -1,5 +1,7 @@
 # Frames between hosts
 
+Hosts send frames in batches and wait less for each other, which took twelve machines from 0.2 of real time to between 0.57 and 0.85.
+
 ## The problem
 
 `rockburst.toml` as 8,000 processes on twelve machines of 8 cores ran at a fifth of real time, with 25 to 65% of every machine idle. The machines are virtual, and their

@@ -1,5 +1,9 @@
 # Measuring 0.5
 
+Figures from mixed builds had flattered 0.5, so it was frozen and measured again on these seeds.
+
+**Status:** A measurement of its day.
+
 Figures that were taken as the work went on mixed builds, and flattered it. Small drawn mines served 14 times in 15, and full-size ones then served 58 times in 73. One seed of `rockburst-district.toml` recovered in 50 s, and three new ones took up to 97 by the strict rule.
 So the code was frozen at `c538c090`, and [measured again](../../docs/performance.md). Three cures came after it: two aborts, and a far holder that was trusted again after it had failed its proof.
 

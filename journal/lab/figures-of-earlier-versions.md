@@ -1,5 +1,9 @@
 # Figures of earlier versions
 
+These are the figures of 0.1 to 0.4, kept to compare against.
+
+**Status:** A measurement of its day.
+
 The manual once showed these side by side, from four versions, and a reader could not tell which still held. They are kept here to compare against. Misses are in bold.
 
 ## What 0.4's fixes cost

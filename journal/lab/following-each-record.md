@@ -1,5 +1,7 @@
 # Holding devices to "beyond a fall in a minute"
 
+The lab watches each finished write, and calls a stamp clear once two copies have over 20 devices between them.
+
 ## Problem
 
 The checker knew only whether a record could be read after the run. It excused any loss once two neighbours were dead too, whether or not they held the record, and whatever its age.

@@ -1,5 +1,7 @@
 # A late host must not change the air
 
+Processes keep in lockstep and never skip time, so 4,100 run on 32 cores with the simulator's air.
+
 ## The problem
 
 `working-mine.toml` as 4,100 processes on 32 cores got no time at all. Nor did `working-district.toml` on five cores, which is 143 devices to a core:

@@ -1,5 +1,7 @@
 # Opponents that are heard
 
+A liar changes each beacon before it is sealed, so that it is heard, and `hunt` searches for the worst.
+
 ## The problem
 
 The first liars were written beside the first protocol, and passed. Seven more, written by reading that protocol for its weak points, broke it

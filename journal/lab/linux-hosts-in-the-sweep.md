@@ -1,5 +1,7 @@
 # Linux hosts in the sweep
 
+`sweep --installed` draws the faults of Linux hosts, and leaves the fixed seeds as they are.
+
 Testers on real daemons found most of the ways in which time ran backward or never came back. The sweep had missed them, as its mines had better ratings than `roster init` gives,
 and its hosts never stalled briefly, never had their calendars set while they ran, and signed every update on a perfect clock.
 

@@ -1,5 +1,7 @@
 # Metering a battery in the lab
 
+The lab charges for the cryptography and listening that it skips, and both its modes agree to about 1%.
+
 ## Problem
 
 The lab must charge a device for what real hardware would do, while it avoids doing most of that itself: it shares one opened roster among

@@ -1,5 +1,7 @@
 # The obvious protocols, on the same world
 
+Four simpler protocols all break the promises in the same emulated mines.
+
 The design avoids four simpler ways to keep time. `experiments/naive` builds each and runs it under the same checker, to see whether
 they really fail here. They get fair treatment: two-way exchanges, a line through the best round trips of 24 s, and two minutes of
 following a master, so that they start in agreement. All figures are from the simulator with seed 1 and no stamps, from 300 s on.

@@ -1,5 +1,7 @@
 # Expected failures that do not rest on a lucky seed
 
+An expected failure scripts its trigger, or runs seeds until it shows.
+
 ## Problem
 
 Any change to the air moves every draw. A bug that showed on one chosen seed then seems cured, and a test that passed on two chosen seeds seems broken.

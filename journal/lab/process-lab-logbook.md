@@ -1,5 +1,7 @@
 # One logbook for each host, and the report made afterwards
 
+Each host appends what it saw to a logbook, and the report is made afterwards.
+
 ## The problem
 
 A run of processes must give the same files as the simulator, also when it is spread over machines that lose power, or

@@ -1,5 +1,9 @@
 # What random mines found
 
+The first 300 random mines failed 18 times where fixed scenarios had passed, and each cause was traced.
+
+**Status:** Partly replaced: its rules for founding gave way to [a few](../time/founding-by-few-rules.md).
+
 The fixed scenarios passed with no promise broken. The first 300 seeds of `meshtime-lab sweep` then failed 18 times, mostly on a
 mine that never mended. Each cause below was found by tracing a failing seed's proposals, refusals and votes. A change to the device
 changes what a seed does, so a seed that passes again is weak evidence; the count over thousands is the measure.

@@ -1,5 +1,7 @@
 # Where the simulator's time goes
 
+The simulator's profile is flat, and four fifths of it is the device's code, so tuning gained about a tenth.
+
 ## The problem
 
 `working-mine.toml` took 89 minutes of CPU. `rockburst.toml` used eight of 16 threads, and spent a third of its time in the kernel.

@@ -1,5 +1,7 @@
 # Running one mine on many threads
 
+Regions with their own clocks run one mine on many threads, with the same output on any number.
+
 ## The problem
 
 The real device code costs about 0.55 CPU seconds for each simulated second of `reference.toml`: on one thread that is 1.8 times

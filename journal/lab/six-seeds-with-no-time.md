@@ -1,5 +1,7 @@
 # Six seeds with no time
 
+All six excused seeds have a link that has faded on every channel, and only those are excused now.
+
 `rivals_at_a_start.py` excused any six of its hundred seeds whose mine never had a time. A reviewer (a model) asked whether they really show S3's dead link.
 
 They do. The lab's own draws give a link that has faded on every channel in just those six:

@@ -1,5 +1,7 @@
 # Storms: judging a fall without having one
 
+A storm copies every disk at one instant and leaves out 20 adjacent ones, which judges a fall without having one.
+
 ## The problem
 
 Promise 4 says that a stamp outlasts a fall of 20 devices once it is a minute old, or once `get` calls it clear. Only the simulator checked that.

@@ -1,5 +1,9 @@
 # Did the fixes cost the air anything?
 
+None of four suspected faults was new in 0.6, though heavy loss may leave twice as many stamps late.
+
+**Status:** A measurement of its day.
+
 These are simulations of 0.5 and `e29bba8b` on the same new seeds, each judged by its own checker.
 
 | suspect | 0.5 | after | verdict |

@@ -1,5 +1,9 @@
 # The promises of 0.5, checked from outside
 
+Eleven storms on 0.5 found no wrong interval or lost record, and three failed in other ways.
+
+**Status:** A measurement of its day.
+
 [Each promise has its check](../../tests/promises/README.md). These are the results on the final code, with seeds that nothing was tuned on.
 
 ## What the judge had missed

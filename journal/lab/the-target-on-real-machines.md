@@ -1,5 +1,9 @@
 # The target on real machines
 
+Twelve machines ran the rockburst at 0.28 of its speed, with no wrong interval or lost stamp, but it ended at 207 µs.
+
+**Status:** A measurement of its day.
+
 ## The first question
 
 `working-mine.toml`'s 4,100 processes fill 32 cores, and fell 15 s behind in the cold start. `rockburst.toml` has 8,000, and much more load, so one machine cannot run it at speed 1.

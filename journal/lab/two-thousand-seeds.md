@@ -1,5 +1,9 @@
 # Two thousand new seeds on 0.5
 
+Of 2,000 new seeds on 0.5, 14 broke a promise and 5 failed otherwise. No interval was wrong.
+
+**Status:** A measurement of its day.
+
 ## Problem
 
 The aim was that of 2,000 new seeds of [the sweep](../../docs/sweep.md), none breaks a promise, and at most four fail otherwise. **Both are missed: 14 break a promise, and 5 fail otherwise.**

@@ -1,5 +1,9 @@
 # What the fixes of 0.6 cost
 
+The fixes of 0.6 made the slowest stamps 11% slower in calm, and cost 1.5% of battery life.
+
+**Status:** A measurement of its day.
+
 `45e6edaa`, which is 0.5, and the commit named were run alternately, three times each, on an idle AMD EPYC machine of 32 cores.
 
 ## The working mine, as processes

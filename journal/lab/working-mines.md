@@ -1,5 +1,7 @@
 # Judging the air on mines that it was not tuned on
 
+`meshtime-lab mines` draws four shapes of mine, of which 0.4 served only half.
+
 ## Problem
 
 Version 0.4 was tuned on Kestrel Deep: a tunnel with eight neighbours, sixteen channels and few vehicles. The sweep of faults draws 8 to 24 devices and three stamps a second at most,

@@ -1,5 +1,7 @@
 # A lifeline for alarms
 
+An alarm calls for any gateway that works, and crosses 70 hops in at most 26 s where it took minutes.
+
 ## The problem
 
 An alarm must cross 70 hops in 30 s, after the nearer gateways are lost. The journey takes 7 to 12 s, but the way was not known. Each device passes on only its two nearest gateways' adverts.

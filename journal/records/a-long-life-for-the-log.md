@@ -1,5 +1,9 @@
 # A long life for the log
 
+A property test takes eight logs through 25 faults in turn, and found three bugs.
+
+**Status:** Partly replaced: a key [may now have two stamps](a-retry-key-names-an-event.md).
+
 `src/device/log/life_property_test.cpp` puts eight devices, with two gateways and a vehicle, through 25 faults in turn. After each calm it reads every
 disk and archive. No key may have two stamps, no refused event may be logged, each issued stamp must be on three disks and in two archives, and `get`
 may count no more copies than there are. In every other mine devices erase to make room.

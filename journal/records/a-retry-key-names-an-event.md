@@ -1,5 +1,7 @@
 # A retry key names an event
 
+A device catches up for at most 12 s and then logs the event, and inquiries fold its tries. That removed 2,600 lines.
+
 ## The problem
 
 Version 0.4 promised that a key stamps once. To keep that, a device had to prove a key unused, so it had to hear from whoever might hold its lost stamps.

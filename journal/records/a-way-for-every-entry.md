@@ -1,5 +1,9 @@
 # A way for every entry
 
+One function gives every exposed entry a way to one of the mine's furthest ends, so none is left unsent.
+
+**Status:** Partly replaced: the survey now picks [the ends](the-poles-of-a-mine.md).
+
 ## The problem
 
 Storms of faults on 24 daemons left stamps within one fall for minutes after a cut had healed. Three earlier patches had each cured one such case.

@@ -1,5 +1,7 @@
 # Bytes for each stamp
 
+Chained receipts and rounded evidence halved an uploaded stamp to 202 bytes, and raised capacity by a third.
+
 ## The problem
 
 Once receipts travelled with their entries, an uploaded stamp took about 400 bytes. A gateway's tunnel then carried 15 witnessed stamps a second, and on one channel a fall took stamps that were minutes old.

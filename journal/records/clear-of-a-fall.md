@@ -1,5 +1,9 @@
 # Getting stamps clear of a fall
 
+What is owed is worked out from what holders last said, by one table of rules, and a dead end then lost no old stamps.
+
+**Status:** Partly replaced: a far holder's place must now [be proven](proving-where-a-far-holder-lies.md).
+
 ## Problem
 
 A fall of six devices at a dead end took stamps that were minutes old, and health showed nothing. Version 0.4 decided each far copy and upload by

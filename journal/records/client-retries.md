@@ -1,5 +1,9 @@
 # What a client does when a stamp gets no reply
 
+The library resends only events that have a retry key, and reports the rest as in doubt.
+
+**Status:** Partly replaced: a resent event is [no longer refused](a-retry-key-names-an-event.md) after a restart.
+
 **The problem.** A daemon can die after it has saved a stamp and before it replies. Sending the request again stamps the event
 twice, and the second stamp is about the wrong instant. Giving up may leave an event unstamped. This was reasoned, not measured;
 the tests kill a daemon in mid-batch and hang up on a request.

@@ -1,6 +1,10 @@
 # Getting two receipts over a shared radio
 
-This describes the code up to `56562c3`. [one-replicator.md](one-replicator.md) says what replaced it.
+Gathering stamps into few entries is what counts in a blast, and a stamp with two silent holders is in doubt.
+
+**Status:** Replaced by [one replicator](one-replicator.md).
+
+This describes the code up to `56562c3`.
 
 ## Problem
 

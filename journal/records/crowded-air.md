@@ -1,5 +1,7 @@
 # Carrying records on crowded air
 
+Lateness must add no traffic. With leaner entries, that took a gateway's tunnel from 14 witnessed stamps a second to 25.
+
 ## The problem
 
 Nine of twelve small working mines had stamps that took over a minute to get clear. We blamed lost batches, which waited 43 s. A trace of every hop showed that to be the least of it:

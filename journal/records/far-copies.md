@@ -1,6 +1,10 @@
 # Moving records away from a fall
 
-This describes the code up to `56562c3`. [one-replicator.md](one-replicator.md) says what replaced it.
+Two receipts come from the furthest neighbours, and a far copy goes through relays that keep nothing.
+
+**Status:** Replaced by [one replicator](one-replicator.md) and [the rules for getting clear](clear-of-a-fall.md), which kept both ideas.
+
+This describes the code up to `56562c3`.
 
 ## Problem
 

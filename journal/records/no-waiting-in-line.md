@@ -1,5 +1,7 @@
 # No record waits in line for nothing
 
+Traces found eleven waits that were no lack of capacity, and curing them took a dense level to 37 witnessed stamps a second.
+
 ## The problem
 
 Late stamps had been put down to capacity. A trace of every hop, in small working mines and in the rockburst's district, showed much that was not:

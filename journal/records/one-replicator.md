@@ -1,5 +1,7 @@
 # One replicator, one forwarder
 
+Entries move by one exchange and one forwarder, and nothing is erased without asking the archives again.
+
 ## Problem
 
 At `56562c3` entries moved in five ways: to holders, to a far holder, back to an issuer, between holders, and up to a gateway. There were three routers, and each way had its own pieces,

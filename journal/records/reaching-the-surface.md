@@ -1,6 +1,10 @@
 # Getting records and health to the surface
 
-This describes the code up to `56562c3`. [one-replicator.md](one-replicator.md) says what replaced it.
+Signed adverts with a hash chain lead records and health to gateways, and the cable brings the second archive.
+
+**Status:** Partly replaced: [one replicator](one-replicator.md) carries the records.
+
+This describes the code up to `56562c3`.
 
 ## Problem
 

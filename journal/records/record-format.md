@@ -1,5 +1,7 @@
 # What a record signs
 
+One COSE signature covers a whole batch with its evidence, and only the choice of stamp is unsigned.
+
 ## Problem
 
 A record must verify by itself, and its evidence is 2 to 3 KB: a certificate of 1,529 bytes and one or two fixes of

@@ -1,5 +1,7 @@
 # Sealed requests
 
+A request carries a 10-byte MAC from end to end, so no stranger can make one in a device's name.
+
 Four holes had one cause: a request's sender was only a name. These cures were weighed, and only the last was built.
 
 | option | air | why not |

@@ -1,5 +1,7 @@
 # Stamping through each interface
 
+The command is ten times slower than the libraries on a batch, as it syncs each file. Overlapping those gained 15%.
+
 `bench/clients.py` gave these medians, with five daemons and the client on two cores of a loaded machine.
 
 | | C | Python | the command |

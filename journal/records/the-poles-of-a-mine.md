@@ -1,5 +1,7 @@
 # The poles of a mine
 
+The issuer picks two holders a fall apart from the survey, which took a short loop from up to 243 late stamps to none.
+
 ## The problem
 
 Relays found a far copy's way by themselves, and reckoned its length from lists of neighbours. That failed in both directions.

@@ -1,5 +1,7 @@
 # Trails across a power cut
 
+Trails are saved unsigned every 20 s, and the next start signs them.
+
 Three to six trails share one signature, and waited in memory for it. A power cut so lost up to two minutes of them, just before the moment that an inquiry cares about.
 
 | option | verdict |

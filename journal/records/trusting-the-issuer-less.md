@@ -1,5 +1,7 @@
 # Trusting the issuer less
 
+A receipt states its holder's own bounds and the reading's age, which limits how far an issuer can move a stamp.
+
 ## Problem
 
 A record's evidence held neighbours' signed claims, and we took that to mean that the neighbours stood behind its time. They did not. The links and the

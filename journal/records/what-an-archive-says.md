@@ -1,5 +1,9 @@
 # What an archive says that it has
 
+An archive states which receipts it lacks and a digest of its entries, so that a lost receipt or a fork shows.
+
+**Status:** Partly replaced: trails [no longer wait in memory](trails-across-a-power-cut.md).
+
 ## Problem
 
 An archive answered with two sets: the places that it holds, and those that lack two receipts which date them. Two pairs of histories looked alike in that.

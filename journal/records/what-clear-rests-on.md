@@ -1,5 +1,9 @@
 # What `clear` rests on
 
+A far holder proves its copy when a client asks, and silence gives null.
+
+**Status:** Partly replaced: with no survey, [a plain tunnel can be proven](proving-where-a-far-holder-lies.md), and the rest is reported as exposed.
+
 ## A far holder's word
 
 A far holder was asked for proof each two minutes, so `get` could say clear for that long after it had lost its disk, or if it had never kept anything.

@@ -1,5 +1,9 @@
 # Who may hold a retry key
 
+A device with an empty disk waited for all that might hold its keys, which left bugs that no rule could cure.
+
+**Status:** Replaced by [a retry key names an event](a-retry-key-names-an-event.md).
+
 A key gets a new stamp only once its first is known not to exist. Each stamp has two holders, so a device that may lack entries needs two things: to know that
 it may, and answers from all but one of those that may hold them. A dozen bugs were each a gap in one of the two.
 

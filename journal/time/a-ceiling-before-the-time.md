@@ -1,5 +1,7 @@
 # A ceiling before the time
 
+A device whose disk fails gives the time only while a disk within four hops can save it.
+
 ## Problem
 
 [Time went back](../bugs/time/time-is-given-before-it-is-saved.md) where it had been given past every saved ceiling. But `upkeep.toml` fails every write on half of the disks for five minutes, and those devices owe tight times.

@@ -1,5 +1,7 @@
 # A fault that no link shows
 
+No baseline outlives a minute, and older bounds widen by the slip, which cured all 11 failing cases of 40 for up to 4% of width.
+
 A counter steps by 5 ms while its device's frames are 10 ms late. No link is contradicted, so the device goes on from its old bounds, and is still wrong when its 60 s of excuse end.
 Eleven of the 40 cases in `tests/faults/late_steps.py` broke a promise. [The review that found it](checking-the-leases.md#a-fault-that-no-link-shows) tried three cures.
 

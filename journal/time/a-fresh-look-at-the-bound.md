@@ -1,5 +1,7 @@
 # A fresh look at the bound
 
+Holding the proof against the code found six gaps that the sweep had missed, and all were closed.
+
 A reader who had written none of the new radio protocol held the proof against the code. The sweep showed none of what follows: 200 new seeds gave no wrong answer
 beforehand. Each finding is a place where a word of the proof meant less in the code.
 

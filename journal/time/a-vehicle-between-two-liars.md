@@ -1,5 +1,7 @@
 # A vehicle between two liars
 
+A vehicle takes the third-best edge of five sources, which bears two liars and took its p99 from 97 to 104 µs.
+
 The proof said "at most one of my sources lies". That holds for a fixed device, whose sources are its neighbourhood. A vehicle can hear two liars that share no fixed device's. It then stated 147 µs and was 3.8 ms out.
 
 ## Names prove nothing

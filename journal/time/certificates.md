@@ -1,6 +1,10 @@
 # Groups, certificates and votes
 
-This is the design of version 0.1. [Lines and leases](lines-and-leases.md) replaced its certificates, and kept its groups, polls and landmarks.
+A group is one fixed datum, and polls come before binding votes. Its time was renewed by signed certificates.
+
+**Status:** Partly replaced: [lines and leases](lines-and-leases.md) took the certificates' place, and kept groups, polls and landmarks.
+
+This is the design of version 0.1.
 
 ## Problem
 

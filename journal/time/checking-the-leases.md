@@ -1,5 +1,7 @@
 # Checking the leases
 
+Reading found six faults in the leases. Models and random tests found no wrong answer that it had missed, and now guard the rules.
+
 The sweep had run hundreds of seeds on the lease protocol with no wrong answer. But a voter that breaks its pledge shows there only if it is the one
 sound voter that two quorums share, and nine others are faulty. So each owner of state needed a check of its own.
 

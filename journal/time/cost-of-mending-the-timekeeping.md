@@ -1,5 +1,9 @@
 # What the mended timekeeping costs
 
+The fixes of 0.4 cost up to 7 µs of half-width and up to 4% of current.
+
+**Status:** A measurement of its day.
+
 `scenarios/working-district.toml`, on 6d3272b and after the fixes. The later build has the radio's and the records' fixes too, so no figure is one change's alone.
 
 | seed | p99 half-width, µs | most are tight after, s | time frames a second | median current, mA |

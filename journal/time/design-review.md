@@ -1,5 +1,7 @@
 # A review of the design
 
+A review found about a dozen pieces of logic written twice or misplaced, and left the judges' copies apart on purpose.
+
 ## Problem
 
 The folders were written side by side, so the same need could have been met twice, or in the wrong place. A model that had written none of

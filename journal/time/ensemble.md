@@ -1,5 +1,7 @@
 # Steering the rate
 
+Votes set the mine's rate in open loop, each capped at 1.8 ppm from the median, so a day of lying moved it by 0.71 ppm.
+
 ## Problem
 
 Mesh time must follow the mean of 4,000 oscillators, and hardly feel the four that it is measured by. Those four wander by up to 5 ppb each second, and

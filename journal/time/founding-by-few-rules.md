@@ -1,5 +1,7 @@
 # Founding by a few rules
 
+Every member of a new datum needs its own cause and takes the middle of its neighbours' times, so no liar chooses the start.
+
 ## Problem
 
 Each mine that failed to mend had been cured by one more rule. One in 700 still failed, and the rules had become a liar's tools:

@@ -1,5 +1,9 @@
 # Three faults that nothing can see are assumptions, and a gap says when it rests on one
 
+A record carries a seam, so that a gap across a blackout says when it rests on real-time clocks.
+
+**Status:** Partly replaced: [chips](../hosts/chips-judged-together.md) and feeds now show most pauses, and the rest count as bugs.
+
 A [liar's last words](../bugs/time/t4-last-words-of-a-liar.md), [calendars that are all set while off](../bugs/time/t50-calendars-set-while-off.md) and a [counter that stands still](../bugs/time/t56-counter-stands-still.md) each have two histories that no device can tell apart.
 They are now in the table of assumptions. `meshtimed --check`, and each start, look for the settings that cause the last two. Those are warnings in the log and not in `status`: most hosts can be suspended and never are.
 

@@ -1,5 +1,9 @@
 # Groups under heavy loss
 
+Prompt lines and votes in convoy keep a lease at 25% loss, at 338 to 375 µs against a goal of 330.
+
+**Status:** Partly replaced: [budgets](../air/budgets-for-late-traffic.md) limit the doubling of votes.
+
 ## The problem
 
 A branch of 220 devices, 40 hops deep, that lost a quarter of its frames changed its datum with nothing failed. One seed had no time for 240 s, and then 10 to 30 ms (S162).

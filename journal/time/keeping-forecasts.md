@@ -1,5 +1,7 @@
 # Keeping a forecast
 
+A forecast is given only as far as its evidence keeps every earlier one, which mended all 82 mines that broke one.
+
 ## Problem
 
 `wait` said "assured for at least 10 s", and 2 s later the bound was 20 ms. The forecast was the present evidence carried forward, which is right if no frame arrives. But frames do arrive, and new

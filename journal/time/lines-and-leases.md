@@ -1,5 +1,9 @@
 # Lines and leases in place of certificates
 
+Members state lines in their beacons and voters grant leases of 62 s, so nothing waits for agreement or floods signatures.
+
+**Status:** Partly replaced: the lease is [47 s while a member is missing](founding-by-few-rules.md), and [undertakings end](margins-that-outlast-their-cause.md).
+
 ## Problem
 
 The first design is in [certificates.md](certificates.md). Every 30 s a member proposed a certificate, three of four endorsed it, it flooded out, 21 votes came in, and

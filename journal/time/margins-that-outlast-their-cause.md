@@ -1,5 +1,7 @@
 # Margins that outlast their cause
 
+An undertaking ends after ten minutes and voters vouch for each other, so a long blackout leaves no margin.
+
 ## Problem
 
 A margin closes at 275 ppm at the default ratings, so each 100 ms costs six minutes. Four faults left margins that were far wider than anything that had happened.

@@ -1,5 +1,9 @@
 # Naming a group
 
+Devices know a group by 128 bits, as a founder could find two groups with one name of 63.
+
+**Status:** Partly replaced: [answers now show all 128](naming-timescales.md).
+
 A group was known by 63 bits of its charter's digest. A founder chooses much of a charter, so about 2^32 digests find two with one name. Claims, lines, pledges and votes for the one would then count for the other.
 
 | idea | why not |

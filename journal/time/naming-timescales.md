@@ -1,5 +1,7 @@
 # Eras and groups have names of 128 bits
 
+Eras and groups are compared by names of 128 bits, which a record's roster and charter give with no new field.
+
 ## The problem
 
 An era was known by its number. Two copies of an authority each began an era 1 during a cut, dated an hour apart. Both sides then said they were within 0.5 ms, and `surely_before` put a later answer before an earlier one.

@@ -1,5 +1,7 @@
 # Never backward, with any disk
 
+A device never leads mesh time by more than a cap, and waits that long at each start, which works with an empty disk.
+
 ## Problem
 
 `time` must not run backward across a restart, with an old or empty disk, a calendar a day out, a full disk, or after a blackout that empties every neighbour's memory.

@@ -1,5 +1,7 @@
 # Restarting for a new era
 
+For a new era the device builds all its parts anew, just as after a power cut.
+
 ## Problem
 
 A new era must reach a device as a restart: a new boot, a new timekeeper, a new log. But the update arrives in the middle of a call, on a

@@ -1,5 +1,9 @@
 # Comparing two stamps through the links between them
 
+A survey from one issuer through the logged trails bounds a nearby gap to 15 to 49 µs, where intervals give about 300.
+
+**Status:** Partly replaced: that gap [stands beside the proven one](../../docs/pairs.md), and no order rests on it.
+
 ## The problem
 
 Two sensors 150 m apart were compared to about 270 µs, like two at opposite ends of the mine, and to over 1 ms after a collapse. Nearly all of each interval is the way from the datum, which both share.

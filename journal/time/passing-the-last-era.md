@@ -1,5 +1,9 @@
 # Never backward into a new era
 
+A new era starts at most 30 s behind the last, and a device in doubt waits that out.
+
+**Status:** Partly replaced: the time is now [saved every half minute](saving-every-half-minute.md).
+
 ## Problem
 
 A device must not give a time in a new era that is earlier than its last in the old one. It took a ceiling from its disk, which is written every ten minutes. That failed both ways:

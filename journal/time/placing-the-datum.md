@@ -1,5 +1,9 @@
 # Placing the datum, and moving it unseen
 
+All devices change datum at one stated instant, which took a cut-off side from up to 263 s to 16 s to be one group.
+
+**Status:** Partly replaced: [the sweep now turns as the heir arrives](turning-the-sweep.md).
+
 ## Problem
 
 Three faults looked separate. After a cut, "each side has its own group" took 45 to 263 s, against a limit of 30. The full mine's half-width

@@ -1,5 +1,7 @@
 # Replacing a lost datum: bridges, no inherited quorum, and the middle of a loop
 
+Bridges and founding where rivals meet make a district tight about 28 s after it loses its datum, and 70 s mine-wide.
+
 ## The problem
 
 A district whose datum at the portal died never got tight again. The loss opens its loop, and the successor at one end is 7.4 km from the other: 230 µs. Other losses took a minute, mostly to measure the new rulers' rates.

@@ -1,5 +1,7 @@
 # Restarting a daemon
 
+Evidence in shared memory dates captures across a restart, and an answer spans both groups in a hand-over, so restarts cost about 10 µs.
+
 ## Captures from before
 
 A capture is a reading of one start's counter, and the next start refused it. With no reboot, both count the same clock of the kernel's.

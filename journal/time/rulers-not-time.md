@@ -1,5 +1,7 @@
 # Surveying raw counters, not the datum's time
 
+Devices survey the four members' raw counters and take the median last, as only a raw counter has known ratings.
+
 ## Problem
 
 Our first design surveyed one quantity: the median of the datum members' lines. To carry a bound on it for even a

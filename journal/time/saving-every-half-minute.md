@@ -1,5 +1,7 @@
 # Saving the time every half minute
 
+The time is saved every 30 s and its ceiling is never lowered, for about 100 MB of writes a day.
+
 ## Problem
 
 A disk knew the last time given only to ten minutes. Taken as it stood, that put a new era up to 11 minutes ahead, for good. So three rules lowered it, by the era's date, by a calendar and by feeds.

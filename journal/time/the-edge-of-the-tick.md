@@ -1,5 +1,9 @@
 # Time a blackout by the edge of the calendar's tick
 
+Finding the real-time clock's tick to a millisecond took a simulated blackout with no feed from an hour to 82 s.
+
+**Status:** Partly replaced: undertakings [no longer spread without end](margins-that-outlast-their-cause.md).
+
 ## The problem
 
 After a blackout with no feed, voters know their old pledges only by their calendars. Those count whole seconds, so the first lease had a margin of over a second, which closes by 0.4 ms a second: about an hour.

@@ -1,5 +1,7 @@
 # The shared page takes the inner edge of each bound
 
+The shared page chooses each edge by itself, so a client's answer stays within what `wait` assured.
+
 Behind a cut the page once gave ±9.28 ms within an assurance of ±8.86 ms.
 
 An answer is the overlap of a lease's interval and the cone of an earlier mark, and forecasts go by answers. The page needs straight edges, and took whichever of the two was narrower. If each gives one edge, that is wider than the overlap.

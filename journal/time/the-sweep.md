@@ -1,5 +1,9 @@
 # When devices speak, and which instant they claim
 
+Beacons go out in order of depth, which gave 130 µs where random slots gave 230. Pings lost on rough radios.
+
+**Status:** Partly replaced: a claim now has [two instants](two-instants-in-a-claim.md), and [the sweep is laid differently](turning-the-sweep.md).
+
 ## Problem
 
 A rough model gave 144 µs at 2 frames a second, against a limit of 62, and 247 µs with 5 ppm shocks. It aged each link's

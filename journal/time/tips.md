@@ -1,5 +1,7 @@
 # Getting below the second-best rule
 
+The best source counts if a second route of two hops bears it out, which took 124 µs to 106 for 5 bytes.
+
 ## Problem
 
 `reference.toml` was 124 µs wide at p99, and 115 was required. Of a deep device's 132 µs on a branch of that mine, 117 were upstream, 11 age, and 2 the datum and the cover. So

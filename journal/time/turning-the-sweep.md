@@ -1,5 +1,7 @@
 # Turning the sweep, and lines that ride it
 
+A new group keeps or mirrors the old order of beacons, and a first sweep follows the invitations: tight in 48 s, from about 60.
+
 ## The problem
 
 A device chooses its slot after its sources. Against the old order, each change travels a hop in a round, and a turn moves only once its slot is at rest. So a sweep of 56 hops took over 30 s to lay, with news 5 to 25 s old meanwhile.

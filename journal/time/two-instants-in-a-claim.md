@@ -1,5 +1,7 @@
 # A claim with two instants
 
+One rate in each claim lets its lower edge be a round fresher, which took 164 µs to 146 with no longer beacons.
+
 ## The problem
 
 The deepest route of the working mine had a p99 half-width of about 160 µs, and 341 in a district that lost a quarter of its frames. Taking causes out in turn gave 61 µs to bias and flight, 35 to jitter and 32 to shocks
