@@ -54,7 +54,7 @@ class UpgradeTest(FolderTest):
         self.upgrade(mine, anchored=True)
 
     def upgrade(self, mine: HostMine, anchored: bool = False) -> None:
-        """Follows the changelog, and checks that no record is lost, and that time neither runs backward nor leaps."""
+        """Follows the manual, and checks that no record is lost, and that time neither runs backward nor leaps."""
         mine.settle()
         old = {"PYTHONPATH": str(RELEASED / "python"), "MESHTIME_LIBRARY": str(RELEASED / "build/lib/libmeshtime.so")}
         old_program = self.enterContext(subprocess.Popen([sys.executable, "-c", OLD_PROGRAM, *mine.devices], env=old,

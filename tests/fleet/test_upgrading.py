@@ -1,4 +1,4 @@
-"""A running mine moves from 0.4 to this version as the changelog says, and from this to a later one at leisure."""
+"""A running mine moves from 0.4 to this version as the manual says, and from this to a later one at leisure."""
 
 import json
 import os
