@@ -10,7 +10,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 JOURNAL = ROOT / "journal"
 AREAS = {"time": "Time", "air": "The air", "records": "Records", "archive": "Archives and inquiries",
-         "hosts": "Hosts and fleets", "lab": "The lab"}
+         "hosts": "Hosts and fleets", "lab": "The lab", ".": "Other decisions"}
 BUG_AREAS = {"time": "Wrong times", "service": "Wide or missing time", "records": "Records", "verdicts": "Verdicts",
              "crashes": "Crashes", "operating": "Operating a mine", "library": "Libraries", "lab": "The lab"}
 LINK = re.compile(r"\]\(([^)#:\s]*)(#[^)\s]*)?\)")
@@ -37,7 +37,8 @@ def title(page: Path) -> str:
 
 def entries(folder: Path) -> list[Path]:
     """In the order of their titles, with R9 before R10."""
-    return sorted(folder.glob("*.md"), key=lambda page: (re.sub(r"\d+", lambda n: n[0].zfill(9), title(page)), page))
+    pages = set(folder.glob("*.md")) - {folder / "README.md"}
+    return sorted(pages, key=lambda page: (re.sub(r"\d+", lambda n: n[0].zfill(9), title(page)), page))
 
 
 def cell(page: Path, paragraph: str) -> str:
@@ -57,8 +58,8 @@ def decision(page: Path) -> str:
 def index() -> str:
     text = OPENING
     for area, heading in AREAS.items():
-        text += f"\n## {heading}\n\n| decision | result | today |\n| --- | --- | --- |\n"
-        text += "".join(map(decision, entries(JOURNAL / area)))
+        if rows := "".join(map(decision, entries(JOURNAL / area))):
+            text += f"\n## {heading}\n\n| decision | result | today |\n| --- | --- | --- |\n{rows}"
     return text
 
 
