@@ -11,7 +11,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
-| [A ceiling before the time](time/a-ceiling-before-the-time.md) | A device whose disk fails gives the time only while a disk within four hops can save it. | Stands. |
+| [A ceiling before the time](time/a-ceiling-before-the-time.md) | A device whose disk fails gives the time only while working disks within four hops can save it. | Stands. |
 | [A claim with two instants](time/two-instants-in-a-claim.md) | One rate in each claim lets its lower edge be a round fresher, which took 164 µs to 146 with no longer beacons. | Stands. |
 | [A fault that no link shows](time/a-fault-that-no-link-shows.md) | No baseline outlives a minute, and older bounds widen by the slip, which cured all 11 failing cases of 40 for up to 4% of width. | Stands. |
 | [A fresh look at the bound](time/a-fresh-look-at-the-bound.md) | Holding the proof against the code found six gaps that the sweep had missed, and all were closed. | Stands. |

@@ -1,6 +1,6 @@
 # A ceiling before the time
 
-A device whose disk fails gives the time only while a disk within four hops can save it.
+A device whose disk fails gives the time only while working disks within four hops can save it.
 
 ## Problem
 
