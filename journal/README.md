@@ -204,3 +204,9 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [What random mines found](lab/random-mines.md) | The first 300 random mines failed 18 times where fixed scenarios had passed, and each cause was traced. | Partly replaced: its rules for founding gave way to [a few](time/founding-by-few-rules.md). |
 | [What the fixes of 0.6 cost](lab/what-the-fixes-of-0.6-cost.md) | The fixes of 0.6 made the slowest stamps 11% slower in calm, and cost 1.5% of battery life. | A measurement of its day. |
 | [Where the simulator's time goes](lab/simulator-speed.md) | The simulator's profile is flat, and four fifths of it is the device's code, so tuning gained about a tenth. | Stands. |
+
+## Other decisions
+
+| decision | result | today |
+| --- | --- | --- |
+| [One ledger of dated statements, and one assessment](ledger.md) | Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s, where it did for 100 s, ten minutes or six hours. Its stamps are copied again within about two minutes, where that took twelve. No stored format changed. | Stands. |
