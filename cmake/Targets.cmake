@@ -45,19 +45,13 @@ endfunction()
 # Labels a folder's tests `quick`, `simulated` or `processes`. The cases of bugs label themselves.
 function(meshtime_label_tests folder)
   file(RELATIVE_PATH name ${PROJECT_SOURCE_DIR} ${folder})
-  if(name MATCHES "^(model|fuzz|src/host/store|lab/(sim|sweep|liar)|tests/(faults|gateways|inquiry|verifier))$")
+  if(name MATCHES "^(model|fuzz|src/host/store|lab/(sim|sweep|liar)|tests/(faults|gateways))$")
     set_property(DIRECTORY ${folder} PROPERTY LABELS simulated)
   elseif(name MATCHES "^(src/|lab/|tests/records$)")
     set_property(DIRECTORY ${folder} PROPERTY LABELS quick)
   elseif(NOT name STREQUAL "tests/bugs")
     set_property(DIRECTORY ${folder} PROPERTY LABELS processes)
   endif()
-endfunction()
-
-# A test with a working directory of its own does not get its folder's label, so this gives it one.
-function(meshtime_label_so_far label)
-  get_property(tests DIRECTORY PROPERTY TESTS)
-  set_property(TEST ${tests} PROPERTY LABELS ${label})
 endfunction()
 
 # meshtime_library(NAME dependency...): the sources of the folder and its subfolders as the library mt_NAME,

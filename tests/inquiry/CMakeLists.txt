@@ -13,5 +13,3 @@ set_tests_properties(inquiry_full_disk PROPERTIES SKIP_RETURN_CODE 77 ENVIRONMEN
 add_test(NAME inquiry_pairs COMMAND python3 -B -m unittest -v test_pairs WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(inquiry_pairs PROPERTIES ENVIRONMENT
   "MESHTIME_BUILD=${PROJECT_BINARY_DIR};MESHTIME_LIBRARY=$<TARGET_FILE:meshtime_shared>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/client:${PROJECT_SOURCE_DIR}/python")
-meshtime_label_so_far(simulated)
-set_tests_properties(inquiry_live inquiry_page PROPERTIES LABELS processes)

@@ -5,4 +5,3 @@ foreach(test agreement receipts third_party)
   set_tests_properties(verifier_${test} PROPERTIES
     ENVIRONMENT "MESHTIME_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}")
 endforeach()
-meshtime_label_so_far(simulated)
