@@ -60,7 +60,8 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
 void ArchiveWatch::review_lapsed() {
   if (context_.now < lapsed_at_) return;
   lapsed_at_ = context_.now + kLookEvery;
-  if (archives_.first() == nullptr) return;
+  // Crowded air loses rounds, and a question from every device would lose more.
+  if (archives_.first() == nullptr || archives_.is_crowded()) return;
   for (const auto& [log, state] : store_.logs()) {
     const Duty duty = ledger_.duty_to(log);
     if (duty == Duty::holder || (duty == Duty::heir && state.entrusted.empty()) || !ledger_.has_lapsed(log))
