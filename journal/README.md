@@ -185,6 +185,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Holding devices to "beyond a fall in a minute"](lab/following-each-record.md) | The lab watches each finished write, and calls a stamp clear once two copies have over 20 devices between them. | Stands. |
 | [How the checker decides that intervals agree](lab/checker.md) | One exact pass in order of true time decides whether all intervals fit one time line. | Stands. |
 | [Judging the air on mines that it was not tuned on](lab/working-mines.md) | `meshtime-lab mines` draws four shapes of mine, of which 0.4 served only half. | Stands. |
+| [Lanes of tests](lab/lanes-of-tests.md) | The tests run in three lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors. | Stands. |
 | [Linux hosts in the sweep](lab/linux-hosts-in-the-sweep.md) | `sweep --installed` draws the faults of Linux hosts, and leaves the fixed seeds as they are. | Stands. |
 | [Measuring 0.5](lab/figures-of-0.5.md) | Figures from mixed builds had flattered 0.5, so it was frozen and measured again on these seeds. | A measurement of its day. |
 | [Metering a battery in the lab](lab/metering-batteries.md) | The lab charges for the cryptography and listening that it skips, and both its modes agree to about 1%. | Stands. |

@@ -1,0 +1,34 @@
+# Lanes of tests
+
+The tests run in three lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors.
+
+## The problem
+
+`.ci/run` took 31 to 39 minutes on 32 cores. Its first phase lasted as long as one test, `faults_liars`, which ran 17 scenarios in turn for 1,577 s. Sixteen timed tests then waited for a quiet machine, and took 11 minutes more. Three old releases were built in the middle of other tests, each with a compiler for every core. `scripts/test` failed on a fresh machine, as only `.ci/run` installed `promtool`.
+
+An earlier study counted over 40,000 processor seconds for a run with cold caches: 4,700 to build, 26,000 in tests and about 12,000 in clang-tidy. Fifteen minutes of 32 cores are 28,800. It also found that load failed no test, but that new seeds did: 2 of 114 runs, one of them because an expected failure passed.
+
+We measured the 633 tests of real processes: 82,000 s of waiting and 10,000 s of processor, of which 1,700 built old releases. The longest waits 660 s. So about 100 places finish them as soon as any number would.
+
+## What was tried
+
+| option | result | kept |
+| --- | --- | --- |
+| a test for each fault scenario and each of the sweep's, the surface's and the joining tests | six tests of faults became 73, with the same scenarios, seeds and limits | yes |
+| start the longest first, by recorded times | replaces four lists of names that were kept by hand | yes |
+| simulations, linters and sanitizers in the idle scheduling class | a daemon that wakes takes such a core at once, so the timed tests need no phase of their own | yes |
+| clang-tidy 22 for 14 | 4.9 and 6.1 s for 11.7 and 17.7 on two files, without the analyzer. The whole tree takes 7,000 s. Its checks that 14 lacked are on only where the code passed them. The old ones found about 40 new places, which were mended or marked | yes |
+| old releases built before the tests, through ccache | 1,700 s when cold, and seconds when warm | yes |
+| an expected failure tries up to six seeds | a change to the air no longer fails a test by hiding a rare bug. Any other breach on those seeds still fails it | yes |
+| link-time optimisation of the simulator | 31.2 s against 28.7 on `buried-gateway`, one run each on a busy host, with the same output | no |
+| mimalloc or jemalloc under that | 31.8 s each | no |
+| 160 or 200 daemon cases at once | see below | no: 96 |
+| the daemons' folders in memory | not run. It would hide every race that a slow sync opens | no |
+
+The simulator's profile is flat. On `buried-gateway` the top function has 6%, and reading the roster's survey again and again has about 10% in all. Halving its time needs less work in the device, and no flag of the compiler.
+
+## The wrong guess: that waiting daemons cost nothing
+
+With 160 cases at once there were 1,700 daemons, and other work filled the processors. One `fdatasync` then took 0.3 to 0.5 s, and cases failed in their set-up. The disk itself was busy for 12% of the time, with nothing in flight. About 800 threads stood in `wbt_wait`: Linux's writeback throttle hands its few slots to waiters one by one, so when a woken waiter must queue for a processor, the disk moves at the pace of the scheduler. Going down to 96 places did not cure that while other work at normal priority filled the cores. Ending the cases did, within a minute.
+
+So whatever fills the cores beside real daemons must be in the idle class, and must not sync files itself. The inquiry's tests do sync, and so stay in the daemons' lane. A whole run still needs a machine of its own.
