@@ -2,7 +2,7 @@
 #pragma once
 
 #include "device/log/copies/holder.h"
-#include "device/log/copies/safety.h"
+#include "device/log/copies/ledger.h"
 #include "device/log/exchange/replicator.h"
 
 namespace meshtime {
@@ -29,13 +29,13 @@ class NearCopies {
   using Settled = std::function<void(const OpenedEntry& open, const Copied& copied)>;
 
   NearCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-             const Holder& holder, const Safety& safety)
+             const Holder& holder, const Ledger& ledger)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
         holder_(holder),
-        safety_(safety) {}
+        ledger_(ledger) {}
 
   /// For an entry that a client waits for. All who wait for one entry share one attempt. `done` is called
   /// once, and never from within this.
@@ -44,6 +44,8 @@ class NearCopies {
   void wake();
   /// What it has signed for in attempts that are still open must be shown again.
   void on_shrunk(DeviceId neighbour);
+  /// Takes a hail or its answer. False for any other message.
+  bool on_hail(DeviceId from, ByteView message);
   void run();
   [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
 
@@ -56,7 +58,8 @@ class NearCopies {
   struct Record {
     bool full = false;
     Uptime left_alone_until;
-    int strikes = 0;  ///< Entries in a row that did not wait for it.
+    Uptime alarms_from;  ///< The same for alarms, for which it keeps a reserve.
+    int strikes = 0;     ///< Entries in a row that did not wait for it.
     Uptime slow_until;
     Uptime mute_until;
     Uptime no_witness_until;  ///< It has failed to bear out an entry that another did.
@@ -81,18 +84,23 @@ class NearCopies {
     bool archived = false;    ///< A holder has erased it, and only room to spare is asked for.
     bool air_failed = false;  ///< A neighbour that did sign was slow to.
     Uptime third_until;       ///< One of its two receipts is no witness, so a third is sought.
+    bool has_hailed = false;
   };
   using Flights = std::list<Flight>;
 
   void start(const StoredEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done);
   /// Whether it is an alarm within the ration.
   [[nodiscard]] bool goes_first(const Entry& entry) const;
-  [[nodiscard]] std::vector<const RadioPeer*> willing(bool archived) const;
+  [[nodiscard]] std::vector<const RadioPeer*> willing(bool archived, bool is_alarm = false) const;
   /// How long a neighbour is waited for before another is asked too.
   [[nodiscard]] Nanos patience(const Flight& flight) const;
   [[nodiscard]] Nanos wait_for(const Flight& flight, const Ask& asked) const;
+  [[nodiscard]] bool is_hurried(const Flight& flight) const;
   /// Until when it is worth listening for a neighbour that has been lost.
   [[nodiscard]] Uptime listen_until(const Flight& flight) const;
+  /// A healed cut looks like a cut until the next beacon. A client that cannot wait for that has the device
+  /// ask.
+  void hail(Flight& flight);
   /// False once the flight has nothing more to wait for.
   bool advance(Flights::iterator flight);
   /// Of asking this neighbour beside those that are hoped for.
@@ -121,7 +129,7 @@ class NearCopies {
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
   const Holder& holder_;
-  const Safety& safety_;
+  const Ledger& ledger_;
   std::map<DeviceId, Record> records_;
   Flights flights_;  ///< Alarms first, then the oldest, and last one in the background.
   Deadline look_at_;
@@ -133,6 +141,8 @@ class NearCopies {
   std::size_t most_peers_ = 0;
   Uptime gained_at_;
   Uptime issued_short_at_;
+  Uptime hailed_at_ = kLongAgo;
+  Uptime answers_at_;  ///< When it may next answer a hail.
   // Of the pass over entries that are short of copies:
   Place cursor_;
   bool catching_up_ = false;
