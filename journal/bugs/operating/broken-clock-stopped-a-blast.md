@@ -14,7 +14,7 @@ Any one neighbour's flag counted.
 
 A lone accuser does not stop a GO if more devices than may lie have flagged it. A liar that keeps good time can still stop a blast beside it. Ignoring every lone flag would instead clear a faulty device that only one neighbour can check.
 
-Its word could still reach a gateway before theirs. It made its accusations after it had found its own fault, so a device on probation now makes none. In 12 simulated runs that took them from 27 to 0. Still open, as T760: in another layout it flagged a neighbour 4 s after its probation, for no known cause.
+Its word could still reach a gateway before theirs. It made its accusations after it had found its own fault, so a device on probation now makes none. In 12 simulated runs that took them from 27 to 0. In another layout it still flagged a neighbour 4 s after its probation (T760). It had found its fault 0.3 s before that ended, so the new link held a frame from the faulty time, and later missed by 29 ns. A device now blames no neighbour's clock for 58 s after its own fault, as it counts as the one fault there for that long.
 
 ## Test
 

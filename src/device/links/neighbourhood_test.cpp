@@ -46,6 +46,15 @@ TEST_F(Neighbours, OneCounterThatJumpsIsFlaggedAndLaterCleared) {
   EXPECT_TRUE(accusations[1].cleared);
 }
 
+TEST_F(Neighbours, ADeviceThatWasLatelyFaultyBlamesNoNeighboursClock) {
+  own.on_own_fault(now);
+  for (int n = 0; n < 15; ++n) round({0, 0, 0});
+  for (int n = 0; n < 45; ++n) round({0, 10 * kMillisecond, 0});
+  EXPECT_TRUE(own.take_accusations().empty());
+  for (int n = 0; n < 5; ++n) round({0, 0, 0});
+  EXPECT_EQ(own.take_accusations().size(), 1U);
+}
+
 TEST_F(Neighbours, ALiarCannotShakeOffASuspicionByPosingAsRestarted) {
   for (int n = 0; n < 5; ++n) round({0, 0, 0});
   round({0, 0, 10 * kMillisecond});
