@@ -73,6 +73,7 @@ class Gateway : public testing::Test {
         const auto bounds = serving ? std::optional(now) : std::nullopt;
         ntp::Packet reply = ntp::reply_to(ntp::decode(request.bytes).value(), bounds, bounds).value();
         reply.reference_id = 0x47505300;  // GPS
+        reply.stratum = serving ? 1 : 0;
         if (denying) {
           reply = {.mode = ntp::kServerMode, .reference_id = 0x44454E59, .origin = reply.origin};
           ++denied;

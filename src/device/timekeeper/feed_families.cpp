@@ -14,59 +14,64 @@ constexpr std::size_t kMostNamed = 32;
 
 void FeedFamilies::note(const Neighbour& anchor, Counter now) {
   Reader in(anchor.beacon.extra(BeaconExtra::feed_source));
-  const FeedSource source{in.word<std::uint32_t>(), in.word<std::uint32_t>()};
-  note(anchor.claim().device, source, anchor.flag.has_value(), now, in.word<std::uint32_t>());
+  FeedSource source{in.word<std::uint32_t>(), in.word<std::uint32_t>(), in.word<std::uint32_t>()};
+  for (std::uint32_t& alias : source.aliases) alias = in.word<std::uint32_t>();
+  note(anchor.claim().device, source, now);
 }
 
-void FeedFamilies::note(DeviceId anchor, FeedSource source, bool flagged, Counter now, std::uint32_t chain) {
+std::optional<BeaconExtra> FeedFamilies::extra() const {
+  const auto own = std::ranges::find(named_, self_, &Named::anchor);
+  if (own == named_.end()) return std::nullopt;
+  std::vector names{own->source.server, own->source.upstream, own->source.receiver};
+  names.insert(names.end(), own->source.aliases.begin(), own->source.aliases.end());
+  while (names.back() == 0) names.pop_back();
+  Writer out;
+  for (const std::uint32_t name : names) out.word(name);
+  return BeaconExtra{BeaconExtra::feed_source, out.take()};
+}
+
+void FeedFamilies::note(DeviceId anchor, const FeedSource& source, Counter now) {
   if (source.server == 0) return;
   auto own = std::ranges::find(named_, anchor, &Named::anchor);
   if (own == named_.end()) {
-    own = named_.size() < kMostNamed ? named_.emplace(own)
-                                     : std::ranges::min_element(named_, {}, &Named::heard);
+    const auto last_heard = [&](const Named& each) { return each.anchor == self_ ? Counter::never() : each.heard; };
+    own = named_.size() < kMostNamed ? named_.emplace(own) : std::ranges::min_element(named_, {}, last_heard);
+  }
+  if (own->anchor != anchor || own->source.server != source.server) {
+    std::erase_if(met_, [&](const Met& met) {
+      return own->source.server != 0 && (met.anchors.first == own->anchor || met.anchors.second == own->anchor);
+    });
     *own = {anchor, now};
   }
   own->heard = now;
-  own->flagged = flagged;
-  own->chain = chain;
-  own->sources[0] = source;
-  if (std::abs(now - own->met) > kKeptFor || own->sources[1].server != source.server) own->sources[1] = {};
-  for (Named& other : named_) {
-    if (other.anchor == anchor || !source.meets(other.sources[0])) continue;
-    for (Named* each : {&other, &*own}) {
-      each->sources[1] = each->sources[0];
-      each->met = now;
-    }
+  own->source = source;
+  for (const Named& other : named_) {
+    if (other.anchor == anchor || !source.meets(other.source)) continue;
+    const std::pair<DeviceId, DeviceId> anchors = std::minmax(anchor, other.anchor);
+    const auto met = std::ranges::find(met_, anchors, &Met::anchors);
+    *(met != met_.end() ? met : met_.emplace(met)) = {anchors, now};
   }
-  join();
+  std::erase_if(met_, [&](const Met& met) { return std::abs(now - met.at) > kKeptFor; });
+  give_bits(now);
 }
 
-void FeedFamilies::join() {
+// Each pair has a bit of its own, so a liar that names the sources of two sound feeds does not make them one.
+// Bits that run out are given again, which can only join more.
+void FeedFamilies::give_bits(Counter now) {
+  unsigned given = 0;
+  const auto next_bit = [&] { return kOwn << (1 + given++ % 31); };
+  for (Named& each : named_) each.family = each.anchor == self_ ? kOwn : 0;
   shared_ = false;
-  for (Named& each : named_) {
-    each.family = each.sources[0].server;
-    // A liar would name the sources of two sound feeds, and make them one. But an honest anchor is flagged
-    // for its server's fault, and may be all that shows who shares that. So only a better word on that server
-    // overrules it.
-    for (const Named& other : named_) {
-      if (other.sources[0].server == each.family && !other.flagged &&
-          (each.flagged || other.heard - each.heard > kOneFaultWindow))
-        each.sources = other.sources;
-    }
+  for (const Met& met : met_) {
+    Named& one = *std::ranges::find(named_, met.anchors.first, &Named::anchor);
+    Named& other = *std::ranges::find(named_, met.anchors.second, &Named::anchor);
+    shared_ = shared_ || std::abs(now - std::min(one.heard, other.heard)) < kOneFaultWindow;
+    const std::uint32_t bit = one.anchor == self_ || other.anchor == self_ ? kOwn : next_bit();
+    one.family |= bit;
+    other.family |= bit;
   }
-  for (const Named& one : named_) {
-    for (const Named& other : named_) {
-      if (&one == &other ||
-          !(one.sources[0].meets(other.sources[0]) || one.sources[1].meets(other.sources[1]) ||
-            (one.chain != 0 && one.chain == other.chain)))
-        continue;
-      shared_ = shared_ || std::abs(one.heard - other.heard) < kOneFaultWindow;
-      const std::uint32_t ended = other.family;
-      if (ended == family(self_)) continue;
-      for (Named& each : named_) {
-        if (each.family == ended) each.family = one.family;
-      }
-    }
+  for (Named& each : named_) {
+    if (each.family == 0) each.family = next_bit();
   }
 }
 
@@ -79,20 +84,9 @@ std::uint32_t FeedFamilies::family(const Neighbour& neighbour) const {
   return neighbour.beacon.extra(BeaconExtra::feed_source).empty() ? 0 : family(neighbour.claim().device);
 }
 
-std::uint32_t FeedFamilies::chain(FeedSource own) const {
-  std::uint32_t least = own.server;
-  bool indirect = false;
-  for (const Named& each : named_) {
-    if (each.family != own.server) continue;
-    least = std::min(least, each.sources[0].server);
-    indirect = indirect || !own.meets(each.sources[0]);
-  }
-  return indirect ? least : 0;
-}
-
 bool FeedFamilies::is_new(DeviceId anchor, Counter now) const {
   const auto found = std::ranges::find(named_, anchor, &Named::anchor);
-  return found != named_.end() && found->sources[0].upstream != 0 && std::abs(now - found->since) < meeting_;
+  return found != named_.end() && found->source.upstream != 0 && std::abs(now - found->since) < meeting_;
 }
 
 }  // namespace meshtime

@@ -1,7 +1,7 @@
-// Feeds whose sources meet, directly or through those of others, are of one family, and count once.
+// Two feeds whose sources meet are of one family, and count once. No word of a third anchor joins them: a host
+// gives no pulse from a server whose receiver is unknown, so there are no chains to follow.
 #pragma once
 
-#include <array>
 #include <vector>
 
 #include "device/links/neighbour.h"
@@ -9,24 +9,24 @@
 
 namespace meshtime {
 
-/// A silent anchor's names are kept, as it may be all that showed two others to be one.
 class FeedFamilies {
  public:
+  /// The family of this device's own feed.
+  static constexpr std::uint32_t kOwn = 1;
+
   FeedFamilies(DeviceId self, Nanos meeting) : self_(self), meeting_(meeting) {}
 
-  /// `chain` is what that anchor has found.
-  void note(DeviceId anchor, FeedSource source, bool flagged, Counter now, std::uint32_t chain = 0);
+  void note(DeviceId anchor, const FeedSource& source, Counter now);
   /// What an anchor's beacon says.
   void note(const Neighbour& anchor, Counter now);
-  /// The server that stands for that anchor's family, which is this device's own if it can be. 0 for none.
+  /// What this device's says.
+  [[nodiscard]] std::optional<BeaconExtra> extra() const;
+  /// A bit for each family that the anchor's feed is in. 0 if it names no source.
   [[nodiscard]] std::uint32_t family(DeviceId anchor) const;
   /// The same, if the neighbour names a source now.
   [[nodiscard]] std::uint32_t family(const Neighbour& neighbour) const;
-  /// Its server follows another, and an anchor that would show which may not have been heard yet.
+  /// Its server may yet prove to be that of an anchor which has not been heard, or has not polled.
   [[nodiscard]] bool is_new(DeviceId anchor, Counter now) const;
-  /// Names this anchor's family, if that holds together only through a third anchor, which others may not
-  /// hear. Or 0.
-  [[nodiscard]] std::uint32_t chain(FeedSource own) const;
   [[nodiscard]] bool any_shared() const { return shared_; }
 
  private:
@@ -34,18 +34,21 @@ class FeedFamilies {
     DeviceId anchor = 0;
     Counter since;
     Counter heard;
-    Counter met;
-    std::array<FeedSource, 2> sources;  ///< Its latest, and the last that met another's.
+    FeedSource source;
     std::uint32_t family = 0;
-    std::uint32_t chain = 0;
-    bool flagged = false;
+  };
+  /// It is kept for a while, as two anchors hear of a new fingerprint at different polls.
+  struct Met {
+    std::pair<DeviceId, DeviceId> anchors;
+    Counter at;
   };
 
-  void join();
+  void give_bits(Counter now);
 
   DeviceId self_;
   Nanos meeting_;
   std::vector<Named> named_;
+  std::vector<Met> met_;
   bool shared_ = false;
 };
 

@@ -41,10 +41,12 @@ std::optional<MeshTime> PauseWatch::review(const std::optional<Pulse>& pulse,
   if (!held.mark) return std::nullopt;
   const Mark mark = *held.mark;
   MeshTime least = MeshTime::never();
-  std::vector<std::uint32_t> words;
+  std::size_t words = 0;
+  std::uint32_t counted = 0;
   const auto add = [&](std::optional<MeshTime> time, Counter at, std::uint32_t family) {
     if (!time) return;
-    if (family == 0 || std::ranges::count(words, family) == 0) words.push_back(family);
+    words += (family & counted) == 0 ? 1 : 0;
+    counted |= family;
     least = std::min(least, Mark{at, {*time, *time}}.cone(now, ratings_).earliest);
   };
   if (pulse) add(shown_by({pulse->time.earliest}, {pulse->reading}, held), {pulse->reading}, pulse->family);
@@ -59,7 +61,7 @@ std::optional<MeshTime> PauseWatch::review(const std::optional<Pulse>& pulse,
       add(shown_by(as_it_left, came, held), came, families.family(*neighbour));
     }
   }
-  return words.size() > liars_ ? std::optional(least) : std::nullopt;
+  return words > liars_ ? std::optional(least) : std::nullopt;
 }
 
 std::optional<MeshTime> PauseWatch::least(Counter now) const {

@@ -1,7 +1,6 @@
 // Every device of an anchored mine is paused with its counter, as on one hypervisor. The feeds run on.
 #include <gtest/gtest.h>
 
-#include "device/timekeeper/feed_families.h"
 #include "device/timekeeper/test_room.h"
 
 namespace meshtime {
@@ -89,74 +88,6 @@ TEST(Pause, IsNotShownByOneFeedOrByAnyNumberWithOneServer) {
     for (int second = 0; second < 60; ++second, room.run(kSecond))
       ASSERT_TRUE(room.answer(7).interval.value().contains({TestRoom::kEpoch + room.now})) << second;
   }
-}
-
-void expect_no_true_time(TestRoom& room, int seconds) {
-  for (int second = 0; second < seconds; ++second, room.run(kSecond)) {
-    for (DeviceId device = 0; device < room.nodes.size(); ++device)
-      ASSERT_FALSE(room.answer(device).true_interval) << device << " at " << room.now / kSecond;
-  }
-}
-
-TEST(FeedFamilies, TheEndsOfAChainCountOnceWhileItsMiddleIsLateOrRestarts) {
-  TestRoom room(5, 3, 1);
-  for (DeviceId device = 0; device < 3; ++device) room.nodes[device].feed_source = {device + 1, device};
-  for (const int away_s : {6, 120}) {
-    room.nodes[1].cut_off = true;
-    expect_no_true_time(room, away_s);
-    room.nodes[1].cut_off = false;
-    room.start(1, 0);
-    expect_no_true_time(room, 30);
-  }
-}
-
-TEST(FeedFamilies, TheEndsOfAChainCountOnceWhereItsMiddleIsOutOfEarshot) {
-  TestRoom room(8, 3, 1);
-  room.reach = 3;
-  room.nodes[0].feed_source = {2, 1};
-  room.nodes[1].feed_source = {1};
-  room.nodes[2].feed_source = {3, 2};
-  expect_no_true_time(room, 60);
-}
-
-TEST(FeedFamilies, AServerUnderTwoAddressesCountsOnceThoughOneAnchorHearsOfEachUpdateFirst) {
-  TestRoom room(5, 2, 1);
-  for (DeviceId device = 0; device < 2; ++device) room.nodes[device].feed_source = {device + 1, 100};
-  for (std::uint32_t turn = 2; turn < 12; ++turn) {
-    expect_no_true_time(room, 5);
-    room.nodes[turn % 2].feed_source.upstream = 100 + turn / 2;
-  }
-  room.nodes[1].feed_source = {3, 4};
-  room.start(1, 0);
-  room.run(20 * kSecond);
-  EXPECT_TRUE(room.answer(4).true_interval) << "with a server of its own";
-}
-
-TEST(FeedFamilies, WhatASilentAnchorSaidOfAServerGivesWayToALiveOnesWord) {
-  FeedFamilies families(9, kSecond);
-  families.note(2, {1, 2}, false, {});
-  for (const DeviceId anchor : {0U, 1U}) families.note(anchor, {anchor + 1}, false, {});
-  EXPECT_EQ(families.family(0), families.family(1));
-  for (const DeviceId anchor : {0U, 1U}) families.note(anchor, {anchor + 1}, false, {60 * kSecond});
-  EXPECT_NE(families.family(0), families.family(1));
-}
-
-TEST(FeedFamilies, AFlagSplitsNoChainButEndsALinkThatASoundAnchorDenies) {
-  FeedFamilies chain(9, kSecond);
-  for (const DeviceId anchor : {0U, 1U, 2U}) chain.note(anchor, {anchor + 1, anchor}, anchor == 1, {});
-  EXPECT_EQ(chain.family(0), chain.family(2));
-  FeedFamilies sound(9, kSecond);
-  for (const DeviceId anchor : {0U, 1U}) sound.note(anchor, {anchor + 1}, false, {});
-  for (const bool flagged : {false, true}) sound.note(2, {1, 2}, flagged, {});
-  EXPECT_NE(sound.family(0), sound.family(1));
-}
-
-TEST(FeedFamilies, DISABLED_TheEndsOfAChainCountOnceThoughItsMiddleIsNeverHeard) {
-  TestRoom room(5, 3, 1);
-  for (DeviceId device = 0; device < 3; ++device) room.nodes[device].feed_source = {device + 1, device};
-  room.nodes[1].cut_off = true;
-  room.run(40 * kSecond);
-  EXPECT_FALSE(room.answer(4).true_interval) << "one source counts twice";
 }
 
 TEST(Pause, OfTwoAnchorsAloneTakesNoTimeFromTheOthers) {

@@ -180,6 +180,7 @@ void read_anchor(const Section& anchor, Config& config) {
     anchor.fail("socket", "[anchor] must have one of ntp and socket");
   anchor.only_with("error_us", "ntp");
   anchor.only_with("poll_s", "ntp");
+  anchor.only_with("source", "ntp");
   if (anchor.has("socket")) {
     config.feed_socket = config.folder / anchor.text("socket");
     return;
@@ -188,6 +189,7 @@ void read_anchor(const Section& anchor, Config& config) {
   config.ntp_anchor = {.server = anchor.address("ntp", anchor.text("ntp"), ntp::kPort),
                        .error = anchor.number("error_us", 0, 500'000, kMicrosecond)};
   if (anchor.has("poll_s")) config.ntp_anchor->poll = anchor.number("poll_s", 0.1, 1024, kSecond);
+  if (anchor.has("source")) config.ntp_anchor->source = anchor.text("source");
 }
 
 ChronyConfig read_chrony(const Section& chrony, const std::filesystem::path& folder) {
@@ -222,7 +224,7 @@ Config load_config(const std::filesystem::path& file) {
       top.section("radio", {"interfaces", "group", "timestamps", "listen", "peers", "has_floor"});
   if (!radio) top.fail("radio", "[radio] is missing");
   config.radio = read_radio(*radio);
-  if (const auto anchor = top.section("anchor", {"ntp", "error_us", "poll_s", "socket"}))
+  if (const auto anchor = top.section("anchor", {"ntp", "error_us", "poll_s", "source", "socket"}))
     read_anchor(*anchor, config);
   if (const auto chrony = top.section("chrony", {"utc_socket", "mesh_socket"}))
     config.chrony = read_chrony(*chrony, config.folder);

@@ -35,6 +35,7 @@ struct NtpAnchorConfig {
   Address server;
   Nanos error = 0;  ///< Added to what the server states.
   Nanos poll = kSecond;
+  std::string source;  ///< The receiver behind the server, on the operator's word.
 };
 
 struct GatewayConfig {

@@ -11,6 +11,10 @@ namespace {
 constexpr Nanos kLongestEra = kSecond * 86'400 * 365 * 40;
 /// For a roster that was sealed by a computer with no calendar.
 constexpr TrueTime kYear2020{1'577'836'800 * kSecond};
+/// Longer than another anchor may take to poll.
+constexpr Nanos kMatchedWithin = 40 * kSecond;
+constexpr const char* kAlone =
+    "no other feed within two hops bears it out, and one feed anchors nothing: see the other anchors' status";
 
 std::string day_of(Nanos tai_ns) { return format_utc(tai_ns).substr(0, 10); }
 
@@ -46,7 +50,10 @@ void FeedGate::offer(Port& port, const FeedPulse& pulse, bool from_utc) {
   if (const std::string doubt = doubt_about(pulse.time, from_utc, port.roster()); !doubt.empty())
     return drop(doubt);
   // The device outvotes and flags a wrong feed, and it may be the others that are wrong. So this only warns.
-  trouble_.note(disagreement(pulse, port.answer(pulse.counter)));
+  const Answer answer = port.answer(pulse.counter);
+  if (answer.true_interval || !unmatched_since_) unmatched_since_ = pulse.counter;
+  const std::string differs = disagreement(pulse, answer);
+  trouble_.note(differs.empty() && pulse.counter - *unmatched_since_ > kMatchedWithin ? kAlone : differs);
   port.on_feed(pulse);
 }
 

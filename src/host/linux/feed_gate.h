@@ -27,6 +27,7 @@ class FeedGate {
  private:
   Trouble trouble_;
   std::uint64_t dropped_ = 0;
+  std::optional<Counter> unmatched_since_;  ///< The device has had no bounds on true time after that.
 };
 
 }  // namespace meshtime

@@ -1,9 +1,11 @@
 #include "host/linux/ntp_services.h"
 
 #include <fmt/core.h>
+#include <ifaddrs.h>
 #include <netinet/in.h>
 
 #include <bit>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 
@@ -19,31 +21,52 @@ namespace {
 constexpr int kSilentPolls = 5;
 constexpr Nanos kSlowestPoll = 32 * kSecond;
 
-/// Anchors that ask one server give it the same name. A loopback address is another one on each host.
-std::uint32_t name_of(std::string text) {
-  if (text.starts_with("127.") || text.starts_with("[::1]")) {
-    std::string boot;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-    std::error_code none;
-    text += boot + std::filesystem::read_symlink("/proc/self/ns/net", none).string();
-    if (boot.empty()) return 0;
-  }
+std::uint32_t hash_of(std::string_view text) {
   std::uint64_t name = 0;
   for (const char letter : text) name = mix(name + static_cast<std::uint8_t>(letter));
   return static_cast<std::uint32_t>(name) | 1U;
 }
 
-std::uint32_t name_of(std::uint32_t id) {
-  return name_of(fmt::format("{}.{}.{}.{}:123", id >> 24U, id >> 16U & 255U, id >> 8U & 255U, id & 255U));
+bool is_loopback(const std::string& address) {
+  return address.starts_with("127.") || address.starts_with("[::1]");
 }
 
-/// As the servers that follow it name it.
+std::uint32_t name_of(std::uint32_t id) { return hash_of(ntp::dotted(id) + ":123"); }
+
+/// Anchors that ask one server give it the same name, as do servers that follow it. A loopback address is
+/// another one on each host.
 std::uint32_t name_of(const Address& server) {
   const std::string text = server.text();
-  if (server.storage.ss_family != AF_INET6 || text.starts_with("[::1]") || !text.ends_with(":123"))
-    return name_of(text);
+  if (is_loopback(text)) {
+    std::string boot;
+    if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) boot = std::to_string(random_word());
+    std::error_code none;
+    return hash_of(text + boot + std::filesystem::read_symlink("/proc/self/ns/net", none).string());
+  }
+  if (server.storage.ss_family != AF_INET6 || !text.ends_with(":123")) return hash_of(text);
   const auto& address = reinterpret_cast<const sockaddr_in6*>(server.get())->sin6_addr;
   return name_of(ntp::reference_id_of(std::bit_cast<std::array<std::uint8_t, 16>>(address)));
+}
+
+/// Other hosts know a server on this one by this one's addresses. The kernel lists IPv4's first.
+decltype(FeedSource::aliases) aliases_of(const Address& server) {
+  decltype(FeedSource::aliases) names{};
+  ifaddrs* first = nullptr;
+  if (!is_loopback(server.text()) || getifaddrs(&first) != 0) return names;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
+  std::size_t count = 0;
+  for (const ifaddrs* each = first; each != nullptr && count < names.size(); each = each->ifa_next) {
+    const int family = each->ifa_addr != nullptr ? each->ifa_addr->sa_family : AF_UNSPEC;
+    if (family != AF_INET && family != AF_INET6) continue;
+    Address own{.size = family == AF_INET ? socklen_t{sizeof(sockaddr_in)} : socklen_t{sizeof(sockaddr_in6)}};
+    std::memcpy(&own.storage, each->ifa_addr, own.size);
+    // Both families have their port in the same place.
+    reinterpret_cast<sockaddr_in&>(own.storage).sin_port =
+        reinterpret_cast<const sockaddr_in&>(server.storage).sin_port;
+    if (const std::string text = own.text(); !is_loopback(text) && !text.starts_with("[fe80:"))
+      names.at(count++) = name_of(own);
+  }
+  return names;
 }
 
 /// The server from which that one has its time, by its reference id (RFC 5905, 7.3). At stratum 1 that is
@@ -106,10 +129,15 @@ void NtpAnchor::take(const Datagram& datagram) {
   const ntp::Sample sample = judge_.judge(*reply, {oscillator_.at(socket_.departure().any_copy), arrived},
                                           posix_from_tai(latest_known_date(port_->roster()).ns));
   if (!sample.problem.empty()) return gate_.drop(sample.problem, next_poll_ == HostTime::never());
+  if (const std::string why = ntp::why_untraced(*reply); !why.empty() && config_.source.empty()) {
+    return gate_.drop(why +
+                      ". So it may be serving its own clock, or be one feed with another anchor's. Ask a server "
+                      "that has a receiver, or name the one behind this as `source` in [anchor]");
+  }
   oscillator_.now();  // Throws if the host slept during the exchange.
-  gate_.offer(*port_,
-              {arrived, sample.time.middle(), sample.time.half_width(), {server_name_, upstream_of(*reply)}},
-              true);
+  const FeedSource source{server_name_, upstream_of(*reply),
+                          config_.source.empty() ? 0 : hash_of(config_.source), aliases_of(config_.server)};
+  gate_.offer(*port_, {arrived, sample.time.middle(), sample.time.half_width(), source}, true);
 }
 
 NtpServer::NtpServer(const Address& listen, Oscillator& oscillator, ForeignClock& wall)

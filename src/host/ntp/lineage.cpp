@@ -1,9 +1,47 @@
 #include "host/ntp/lineage.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <bit>
+#include <cctype>
 #include <cmath>
 
 namespace meshtime::ntp {
+namespace {
+
+/// Receivers of satellites, of radio stations and of a laboratory's telephone service: those of RFC 5905's
+/// figure 12, and later systems. Servers add letters, as in kPPS and GPS0. PTP, PHC, IRIG, SHM and SOCK name
+/// only the way by which another clock's time comes.
+constexpr std::array kReceivers{"GPS", "GNS", "GAL", "GLO", "GLN", "BDS",  "QZS",  "GOES", "NMEA",
+                                "PPS", "WWV", "DCF", "PZF", "HBG", "MSF",  "JJY",  "BPC",  "LORC",
+                                "TDF", "CHU", "PTB", "DFM", "NIST", "ACTS", "USNO"};
+
+std::string letters_of(std::uint32_t id) {
+  std::string letters;
+  for (; id != 0; id <<= 8U) {
+    const int letter = static_cast<int>(id >> 24U);
+    letters += std::isalnum(letter) != 0 ? static_cast<char>(std::toupper(letter)) : '?';
+  }
+  return letters;
+}
+
+}  // namespace
+
+std::string dotted(std::uint32_t id) {
+  return fmt::format("{}.{}.{}.{}", id >> 24U, id >> 16U & 255U, id >> 8U & 255U, id & 255U);
+}
+
+std::string why_untraced(const Packet& reply) {
+  if (reply.stratum != 1) {
+    return fmt::format("it follows another ({}), and NTP does not show what is behind that",
+                       dotted(reply.reference_id));
+  }
+  const std::string code = letters_of(reply.reference_id);
+  const auto is_named = [&](const char* receiver) { return code.find(receiver) != std::string::npos; };
+  if (std::ranges::any_of(kReceivers, is_named)) return "";
+  return fmt::format("its reference id, \"{}\", names no receiver", code);
+}
 
 // The first four bytes of its MD5 (RFC 1321). It fits one block, and the daemon links no library that has
 // MD5.
