@@ -161,7 +161,8 @@ class ConsumerTest(FeedTest):
                                          f'mesh_socket = "{home}/chrony.meshtime-mesh.sock"')
         return port
 
-    def check_chrony_follows(self, device: Path, source: str) -> None:
+    def check_chrony_follows(self, device: Path, source: str) -> float:
+        """Gives the error that chrony states, in seconds."""
         def tracking() -> list[str]:
             return run(self.root / "usr/bin/chronyc", "-c", "-h", self.command_socket, "tracking").stdout.split(",")
 
@@ -170,6 +171,7 @@ class ConsumerTest(FeedTest):
         assert mesh is not None
         corrected = meshtime.to_posix(mesh) - float(tracking()[4]) * SECOND
         self.assertTrue(host_before - 2e7 < corrected < host_after + 2e7)
+        return float(tracking()[10]) / 2 + float(tracking()[11])
 
     def served(self, port: int) -> bool:
         """Whether chrony tells an NTP client that it has a time."""
@@ -187,7 +189,11 @@ class ConsumerTest(FeedTest):
             samples.write(b"0\n" * 100)
             child = subprocess.Popen([sys.executable, SOURCE / "examples/miniseed.py", device, trace], stdin=stdin)
             until(lambda: trace.exists() and trace.stat().st_size, "the example to listen")
-            samples.write("\n".join(str(-sample) for sample in range(150)).encode())
+            # The driver dates one sample of the first record, which it hands over late, and none of the second.
+            self.taken = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+            time.sleep(0.3)
+            lines = (f"{-sample} {self.taken} 5000" if sample == 2 else str(-sample) for sample in range(150))
+            samples.write("\n".join(lines).encode())
         self.assertEqual(child.wait(), 0)
         early, *records = (line.split() for line in must(self.folder / "read", trace).splitlines())
         self.assertEqual(early[5:], ["0", "128"], "nothing says when samples came that were waiting at the start")
@@ -199,12 +205,14 @@ class ConsumerTest(FeedTest):
         self.attach(mine, [Bridge(mine.devices[0], ahead)])
         port = self.start_chrony(mine)
         mine.settle()
-        self.check_chrony_follows(mine.devices[0], "MUTC")
+        self.assertGreaterEqual(self.check_chrony_follows(mine.devices[0], "MUTC"), 0.001)
         self.assertTrue(self.served(port))
 
-        before = true_posix_ns() + ahead
         first, second = self.record_miniseed(mine.devices[0])
-        self.assertTrue(before - 1e7 < int(first[1]) * 1000 < int(second[1]) * 1000 < true_posix_ns() + ahead + 1e7)
+        began, claimed_ns = true_posix_ns(self.taken) + ahead - 20_000_000, 10_000 * 10 ** ((100 - int(first[5])) / 20)
+        self.assertLessEqual(abs(int(first[1]) * 1000 - began), claimed_ns)
+        self.assertTrue(int(first[1]) * 1000 < int(second[1]) * 1000 < true_posix_ns() + ahead + 1e7)
+        self.assertEqual(second[5:], ["0", "128"], "nothing says how long those samples took to come")
         self.assertEqual((first[0], first[2:5], second[3:5]), ("HHZ", ["100", "100", "-1"], ["50", "-101"]))
         self.assertEqual((int(first[5]) > 50, first[6]), (True, "0"))
 
@@ -217,6 +225,6 @@ class ConsumerTest(FeedTest):
         mine = self.own_mine(3, tolerated=0)
         port = self.start_chrony(mine)
         mine.settle()
-        self.check_chrony_follows(mine.devices[0], "MESH")
+        self.assertGreaterEqual(self.check_chrony_follows(mine.devices[0], "MESH"), 1, "any sample may be so far out")
         self.assertFalse(self.served(port))
         self.assertEqual(self.record_miniseed(mine.devices[0])[0][5:], ["0", "128"])

@@ -8,8 +8,10 @@
 namespace meshtime {
 namespace {
 
-/// Half the `delay` that packaging/chrony.conf gives the source, so that chrony's own bound holds.
+/// A sample cannot state its error. These are half the `delay` that packaging/chrony.conf gives each source, so
+/// that chrony's own bound holds.
 constexpr Nanos kWidestUtc = kMillisecond;
+constexpr Nanos kWidestMesh = kSecond;
 
 /// A datagram for chrony's SOCK driver, in the host's own layout.
 struct SocketSample {
@@ -32,7 +34,9 @@ void ChronyFeed::on_wake() {
   oscillator_.now();  // Throws if the host has slept.
   const Answer answer = port_->answer(oscillator_.at(clocks.raw.middle()));
   if (!answer.time || !answer.interval) return;
-  const bool utc = answer.anchored && answer.interval->width() + clocks.raw.width() <= kWidestUtc &&
+  const Nanos error = answer.interval->width() + clocks.raw.width();
+  if (error > kWidestMesh) return trouble_.note("it gets no samples while the bound is over a second wide");
+  const bool utc = answer.anchored && error <= kWidestUtc &&
                    doubt_about({answer.time->ns}, true, port_->roster()).empty();
   const auto& path = utc && config_.utc_socket ? config_.utc_socket : config_.mesh_socket;
   const Nanos posix = posix_from_tai(answer.time->ns);
