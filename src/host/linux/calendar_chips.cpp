@@ -1,12 +1,14 @@
 #include "host/linux/calendar_chips.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <unistd.h>
 
 #include <array>
 #include <charconv>
 #include <fstream>
 #include <mutex>
+#include <regex>
 #include <thread>
 #include <utility>
 
@@ -23,6 +25,7 @@ constexpr Nanos kReadEvery = 2 * kSecond;
 constexpr Nanos kPollEvery = 10 * kMillisecond;
 /// A second that began within a longer span than this is not placed well enough.
 constexpr Nanos kVaguestEdge = 400 * kMillisecond;
+constexpr int kMostBuses = 256;
 
 /// Sets `errno` if there is none.
 std::optional<std::uint32_t> number_in(const fs::path& file) {
@@ -36,16 +39,44 @@ std::optional<std::uint32_t> number_in(const fs::path& file) {
   return std::nullopt;
 }
 
-/// By its driver and its place on its bus.
-std::uint64_t name_of(const fs::path& chip) {
+std::string device_of(const fs::path& chip) {
+  std::error_code none;
+  return fs::read_symlink(chip / "device", none).filename();
+}
+
+/// Its driver, and its place on its bus.
+std::string description_of(const fs::path& chip) {
   std::string text;
   std::getline(std::ifstream(chip / "name"), text);
-  std::error_code none;
-  text += fs::read_symlink(chip / "device", none).filename();
+  text += device_of(chip);
+  return text.empty() ? chip.filename().string() : text;
+}
+
+std::uint64_t hash_of(std::string_view text) {
   std::uint64_t name = 0;
-  for (const char letter : text.empty() ? chip.filename().string() : text)
-    name = mix(name + static_cast<std::uint8_t>(letter));
+  for (const char letter : text) name = mix(name + static_cast<std::uint8_t>(letter));
   return name;
+}
+
+std::uint64_t name_of(const fs::path& chip) { return hash_of(description_of(chip)); }
+
+/// Linux numbers buses, and devices that have no address, as it finds them: the 1 of `1-0068`, `spi1.0`, `00:01`
+/// and `rk808-rtc.1.auto`.
+std::vector<std::uint64_t> other_names_of(const fs::path& chip) {
+  const std::string device = device_of(chip);
+  std::smatch parts;
+  if (!std::regex_match(device, parts, std::regex(R"((|spi|00:|.*\.)(\d+)(-[0-9a-f]{4}|\.\d+|\.auto|))"))) return {};
+  const std::string description = description_of(chip);
+  std::vector<std::uint64_t> names;
+  for (int number = 0; number < kMostBuses; ++number) {
+    const std::string other =
+        parts.str(1) + (parts[1] == "00:" ? fmt::format("{:02x}", number) : std::to_string(number)) + parts.str(3);
+    std::string text = description;
+    for (auto at = text.find(device); at != std::string::npos; at = text.find(device, at + other.size()))
+      text.replace(at, device.size(), other);
+    names.push_back(hash_of(text));
+  }
+  return names;
 }
 
 void sleep_for(Nanos span) { std::this_thread::sleep_for(std::chrono::nanoseconds(span)); }
@@ -115,6 +146,7 @@ std::vector<ChipReading> CalendarChips::read() {
     chip = std::make_shared<Chip>();
     chip->path = path;
     chip->reading = {key.second, key.first, number_in(path / "hctosys") == 1};
+    chip->reading.other_names = other_names_of(path);
     std::thread([wanted = std::weak_ptr(chip)] {
       for (Nanos rest = 0; !wanted.expired(); sleep_for(rest)) {
         if (const auto held = wanted.lock()) rest = held->find_edge();

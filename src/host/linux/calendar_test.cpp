@@ -66,6 +66,32 @@ TEST_F(CalendarTest, MeasuresByTheChipThatKeptItsDateWhateverItsNumber) {
   EXPECT_THAT(names, testing::ElementsAre(testing::Ne(oscillator.host())));
 }
 
+TEST_F(CalendarTest, AChipIsKnownAgainOnABusWithAnotherNumberIfNoOtherCanBeIt) {
+  const auto on = [&](std::initializer_list<std::string> devices) {
+    const TestFolder host;
+    for (const std::string& device : devices) {
+      fs::create_directory(host.path / device);
+      host.write(device + "/name", "driver " + device + "\n");
+      fs::create_symlink("../../../" + device, host.path / device / "device");
+    }
+    return CalendarChips(host.path).read();
+  };
+  const auto is_known = [](const std::vector<ChipReading>& then, const std::vector<ChipReading>& now) {
+    ChipNote note;
+    for (const ChipReading& chip : then) note.ties[chip.name] = {};
+    follow_renumbering(note, now);
+    return std::ranges::any_of(now, [&](const ChipReading& chip) { return note.ties.contains(chip.name); });
+  };
+  EXPECT_TRUE(is_known(on({"1-0068"}), on({"22-0068"})));
+  EXPECT_TRUE(is_known(on({"spi0.1"}), on({"spi2.1"})));
+  EXPECT_TRUE(is_known(on({"00:01"}), on({"00:03"})));
+  EXPECT_TRUE(is_known(on({"rk808-rtc.2.auto"}), on({"rk808-rtc.11.auto"})));
+  EXPECT_FALSE(is_known(on({"1-0068"}), on({"1-0051"})));
+  EXPECT_FALSE(is_known(on({"spi0.1"}), on({"spi0.2"})));
+  EXPECT_FALSE(is_known(on({"1-0068", "2-0068"}), on({"3-0068"})));
+  EXPECT_FALSE(is_known(on({"1-0068"}), on({"2-0068", "3-0068"})));
+}
+
 TEST_F(CalendarTest, ItsLagIsThatOfTheLastEdgeAndAWholeSecondOnceThatIsOld) {
   const auto chip = fit("rtc0", "rtc-ds1307 1-0068", kToday);
   const Calendar calendar = start();

@@ -194,6 +194,7 @@ ChipNote ChipCalendar::note_of_earlier_release(std::uint64_t name) const {
 CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
   auto then = note.empty() ? note_of_earlier_release(name) : decode_chip_note(note);
   if (!then) return {};
+  if (then->run != run_) follow_renumbering(*then, host_.chips);
   if (const auto tie = then->ties.find(base_.name);
       then->run == run_ && then->date && tie != then->ties.end()) {
     const Nanos was = tie->second.middle() - then->date->middle();

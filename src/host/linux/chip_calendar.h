@@ -44,6 +44,8 @@ class ChipCalendar : public CalendarWitness {
   [[nodiscard]] RawTime read_at() const { return host_.now; }
   [[nodiscard]] const CalendarBase& base() const { return base_; }
   [[nodiscard]] const std::vector<ChipReading>& chips() const { return host_.chips; }
+  /// A chip that may have timed the last blackout is missing, and nothing else has given the device a time.
+  [[nodiscard]] bool awaits_a_chip() const { return !awaited_.empty() && !had_time_; }
   /// Its own chip, or else another that is sound, less the raw clock.
   [[nodiscard]] std::optional<Nanos> chip_lead() const;
 

@@ -32,6 +32,21 @@ Nanos zone_of(Nanos past_date) {
   return past_date - zone < kMinute && std::abs(zone) <= kMinute * 60 * 14 ? zone : 0;
 }
 
+void follow_renumbering(ChipNote& note, std::span<const ChipReading> chips) {
+  const auto may_be = [](const ChipReading& chip, std::uint64_t name) {
+    return std::ranges::count(chip.other_names, name) > 0;
+  };
+  for (const ChipReading& chip : chips) {
+    const auto was = [&](const auto& tie) { return may_be(chip, tie.first); };
+    if (std::ranges::count_if(note.ties, was) != 1) continue;
+    const auto tie = std::ranges::find_if(note.ties, was);
+    if (std::ranges::count_if(chips, [&](const ChipReading& each) { return may_be(each, tie->first); }) != 1) continue;
+    auto renamed = note.ties.extract(tie);
+    renamed.key() = chip.name;
+    note.ties.insert(std::move(renamed));
+  }
+}
+
 std::string_view fault_of(const ChipReading& chip, RawTime now) {
   if (!chip.answered) return "cannot be read";
   if (now.ns + chip.less_raw < kEarliestChipDate) return "has lost its date, or was never set";

@@ -37,6 +37,9 @@ Nanos zone_of(Nanos past_date);
 Bytes encode(const ChipNote& note);
 std::optional<ChipNote> decode_chip_note(ByteView bytes);
 
+/// Gives a chip of the note the name that it has now, if just one of these can be that chip, and no other.
+void follow_renumbering(ChipNote& note, std::span<const ChipReading> chips);
+
 /// Why no time can be measured by it; empty if one can.
 std::string_view fault_of(const ChipReading& chip, RawTime now);
 
