@@ -34,9 +34,9 @@ void ChronyFeed::on_wake() {
   oscillator_.now();  // Throws if the host has slept.
   const Answer answer = port_->answer(oscillator_.at(clocks.raw.middle()));
   if (!answer.time || !answer.interval) return;
-  const Nanos error = answer.interval->width() + clocks.raw.width();
-  if (error > kWidestMesh) return trouble_.note("it gets no samples while the bound is over a second wide");
-  const bool utc = answer.anchored && error <= kWidestUtc &&
+  const Nanos doubt = answer.interval->width() + clocks.raw.width();
+  if (doubt > kWidestMesh) return trouble_.note("it gets no samples while the bound is over a second wide");
+  const bool utc = answer.anchored && doubt <= kWidestUtc &&
                    doubt_about({answer.time->ns}, true, port_->roster()).empty();
   const auto& path = utc && config_.utc_socket ? config_.utc_socket : config_.mesh_socket;
   const Nanos posix = posix_from_tai(answer.time->ns);
