@@ -21,8 +21,9 @@ constexpr std::int64_t kCardSlewPpb = 500 * kPpm;
 constexpr std::size_t kPairsKept = 128;
 /// The kernel keeps a rate by switching between two multipliers. They are 2^-21 apart on a 4 GHz clock.
 constexpr std::int64_t kMultiplierStepPpb = 477;
-/// The rate at which `adjtime` slews, either way. The kernel does not declare it.
-constexpr std::int64_t kAdjtimePpb = 500 * kPpm;
+/// `adjtime` slews by 500 ppm either way, which the kernel does not declare, and the frequency can be set to
+/// anything within 500 ppm of none, and back.
+constexpr std::int64_t kUnseenPpb = 1'500 * kPpm;
 /// The PPS discipline takes up as much as half a second in one, on top of the tick, and declares none of it.
 constexpr std::int64_t kPpsSlewPpb = 610'000 * kPpm;
 /// What reading two clocks can add to a difference between them.
@@ -70,9 +71,9 @@ std::optional<Interval<RawTime>> locate_as_declared(Nanos stamp, const ClockPair
     return {end - raw_span(since + std::max<Nanos>(most(end) - gained, 0), slow, fast).latest,
             end - raw_span(since - std::max<Nanos>(gained - least(end), 0), slow, fast).earliest};
   };
-  // Slews by `adjtime` can cancel each other, so the total says nothing of them.
+  // Those slews can cancel each other, so the total says nothing of them.
   const auto if_slewed = [&](const ClockPair& from) {
-    return locate_from(from, stamp, slow - kAdjtimePpb, fast + kAdjtimePpb);
+    return locate_from(from, stamp, slow - kUnseenPpb, fast + kUnseenPpb);
   };
   return if_set(after.raw.earliest)
       .hull(if_set(after.raw.latest))

@@ -72,6 +72,28 @@ TEST(ClockHistory, BoundsHoldThroughAnyTwoChangesOfRateBetweenReadings) {
   }
 }
 
+// Only the tick and the phase-locked loop can bend it further.
+TEST(ClockHistory, BoundsHoldHoweverOftenTheFrequencyIsSetBesideASlew) {
+  Random random(1);
+  for (int i = 0; i < 20'000; ++i) {
+    const std::int64_t side = 2 * random.below(2) - 1;
+    SteeredClock clock{.rate_ppb = -side * 500 * kPpm};
+    const std::int64_t declared = clock.rate_ppb;
+    ClockHistory history(clock.pair(), kKernelSlewPpb);
+    const Nanos age = 100 + random.below(Nanos{1} << random.below(28));
+    const std::int64_t bend = side * (random.below(2) == 0 ? 1'500 * kPpm : random.below(1'500 * kPpm));
+    // What it gains after the stamp, it has lost before by `adjtime`.
+    clock.rate_ppb = declared - bend / 3;
+    clock.run(3 * age);
+    const auto [truth, stamp] = std::pair(RawTime{clock.raw}, clock.read());
+    clock.rate_ppb = declared + bend;
+    clock.run(age);
+    clock.rate_ppb = declared;
+    history.add(clock.pair(), false);
+    ASSERT_TRUE(history.locate(stamp).contains(truth)) << i;
+  }
+}
+
 // It gains 2 ms in the first half of a second, and loses them in the other.
 TEST(ClockHistory, DISABLED_BoundsHoldThroughThreeChangesOfRateThatCancel) {
   ClockHistory history({{}, 0, 0}, kKernelSlewPpb);
