@@ -27,7 +27,6 @@ CLOCK_LOCKED = 0x20
 TIME_QUESTIONABLE = 0x80
 
 
-
 class Block(NamedTuple):
     lines: list[list[str]]
     came: meshtime.Moment | None  # When the first did, if the device saw that.
@@ -111,7 +110,8 @@ def main() -> None:
     threading.Thread(target=listen, args=(device, blocks), daemon=True).start()
     with open(sys.argv[2], "ab", buffering=0) as file:
         for number, block in enumerate(iter(blocks.get, None), 1):
-            file.write(record(number % 10**6, *start_and_quality(device, block), [int(line[0]) for line in block.lines]))
+            samples = [int(line[0]) for line in block.lines]
+            file.write(record(number % 10**6, *start_and_quality(device, block), samples))
 
 
 if __name__ == "__main__":

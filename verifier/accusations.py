@@ -56,9 +56,9 @@ class Accusations:
         return {accuser for accuser, span in self._spans[device] if stated and _overlap(span, stated)}
 
     def convict(self, device: int, stated: Bounds | None, survey: Survey, tolerated_faults: int) -> bool:
-        """Whether one of those that accused it then was sound."""
+        """Whether one of those that accused it then was sound, or it did so itself."""
         accusers = self.accusers(device, stated)
-        return len(accusers) > tolerated_faults and (
+        return device in accusers or len(accusers) > tolerated_faults and (
             len(accusers) == 1 or not survey.links(device) or survey.has_pair(accusers))
 
     def doubt_counter(self, device: int, when: Bounds) -> bool:

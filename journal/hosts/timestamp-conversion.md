@@ -73,3 +73,33 @@ systemd's `ProtectClock` forbids even reading `adjtimex`, so the unit does witho
 - **Suspends that no clock shows.** With no calendar chip, or for under a second on a PC, `CLOCK_BOOTTIME` does not move. The kernel's count
   of suspends does, and is now part of the host id. Readers look at it at most once a millisecond. `pm_suspend` counts only after it has thawed
   programs, so a unit also stops the daemon for `sleep.target`. A virtual machine that is paused unknown to its kernel is a faulty clock.
+
+## Trying again to do without the assumption
+
+The rate could still be set three times between two readings so that the changes cancel. Part of that is now closed, and the rest can be neither seen nor afforded.
+
+**Closed: the frequency.** `ADJ_FREQUENCY` is held to 500 ppm either way, so its whole range, with `adjtime`'s, is 1,500 ppm. That is now charged on every timestamp's age, however often it was set. It costs 0.2 us more in width for a wake-up of 100 us. What is left is the `tick`, of 10%, which chrony uses for large slews, and the phase-locked loop, whose rate changes once a second.
+
+**Not depending on it.** `experiments/declared-rate` always allows 23%. Both ran at once on one busy host, with `bench/beside_chrony.py --settle-s 100 --seconds 60`. Half-width of the interval in us, p50 / p99:
+
+| hop | declared rate | any rate | chrony |
+| --- | --- | --- | --- |
+| 1 | 6 / 8 | 28 / 42 | 10 / 17 |
+| 7 | 22 / 30 | 204 / 242 | 53 / 60 |
+| 14 | 40 / 49 | 366 / 446 | 113 / 119 |
+
+That misses 200 us at the seventh hop. Leaving out the loop's 12.5% would by arithmetic halve the cost, and so miss it at about the fourteenth. The cost is a share of the wake-up, so it grows with the host's load.
+
+**Seeing it.** These were thought through, and none was built:
+
+| where a change might show | why it does not |
+| --- | --- |
+| `adjtimex`'s state | It has the present rate, and no count or date of changes |
+| `TFD_TIMER_CANCEL_ON_SET` | It fires for steps only |
+| the vDSO's sequence word | Each tick moves it as a change does, and a tickless kernel makes their number unknown. It is also no interface |
+| the coarse clocks | They lie on the present line of the wall clock, and there is no coarse raw clock to pair them with |
+| audit records, tracepoints | They need privileges that the service gives up |
+| more readings | They shorten the two seconds, and do not end them |
+| timestamps on another clock | Software timestamps are on the wall clock, and BPF's clocks are steered alike. A card's clock is free of it, and `timestamps = "hardware"` uses that |
+
+So a clock that was steered thus and one that was not give the same readings, and the test has both.

@@ -17,6 +17,15 @@ struct CalendarVerdict {
   /// This start's clock, less what that one would read had it run on. Absent if nothing is known to have run.
   std::optional<Interval<Nanos>> ahead;
   bool pending = false;  ///< A chip that is missing may yet show it, to a later start.
+  /// Chips and date have leapt this far together. They were set, or the date was put right after a pause.
+  Nanos may_have_paused = 0;
+};
+
+/// A chip has leapt ahead of the counter, by over a second.
+struct CalendarLeap {
+  Nanos by = 0;
+  /// As one does that is set, and the calendar has not followed it. Otherwise the host awaits a ruling.
+  bool onto_date = false;
 };
 
 /// For a host that has several chips, or cannot tell which has a battery. No call may wait.
@@ -31,6 +40,10 @@ class CalendarWitness {
   [[nodiscard]] virtual bool has_lost_count() const { return false; }
   /// The calendar differs from the host's date, so nobody has set it from that.
   [[nodiscard]] virtual bool is_off_date() const { return false; }
+  /// Gives each leap once.
+  virtual std::optional<CalendarLeap> take_leap() { return std::nullopt; }
+  /// If the host was `paused`, the calendar follows the chip, or the device is started again.
+  virtual void rule_on_leap(bool /*paused*/) {}
   /// Of the clock with that name, and the note that was saved with it. The note may be empty or damaged.
   virtual CalendarVerdict judge(std::uint64_t name, ByteView note) = 0;
 };

@@ -203,6 +203,12 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
     parts.books.journal.add_accusation(
         accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
   }
+  if (auto fault = std::exchange(output.own_fault, std::nullopt)) {
+    for (const bool cleared : {false, true}) {
+      fault->first.cleared = cleared;
+      parts.books.journal.add_accusation(fault->first, context.head_confirmed ? fault->second : Answer{});
+    }
+  }
   if (auto state = std::exchange(output.save, std::nullopt)) {
     parts.books.store.save_state({table_key(Table::keeper), std::move(*state)}, std::move(saved));
   }

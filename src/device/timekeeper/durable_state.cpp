@@ -67,8 +67,8 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old) const {
   if (!recall) return old.ceiling;
   const auto [gap, write] = old.recall_is_brisk ? std::pair(kRecallGap, kLongestWrite)
                                                 : std::pair(kEarlierRecallGap, kEarlierWrite);
-  const MeshTime last{(recall->guess.ns / gap + 1) * gap + write + recall->bounds.width() +
-                      old.lead_s * kSecond + rules_.calendar_tick};
+  const MeshTime last{(recall->guess.ns / gap + 1) * gap + write + recall->bounds.width() -
+                      old.pause_allowed + old.lead_s * kSecond + rules_.calendar_tick};
   return std::max(last, old.ceiling.value_or(last));
 }
 
@@ -171,6 +171,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
   wanted_ = on_disk_ = saved;
   restored_ = true;
+  if (saved.may_have_paused > 0) allow_for_pause(saved.may_have_paused, now);
 }
 
 // The disk has instants against the calendar only while that is rated, and watched to its rating.
@@ -208,6 +209,13 @@ void DurableState::on_parting(std::optional<Slip> slip, Counter now) {
   for (Saved& saved : perhaps_on_disk_) forget_instants(saved);
   if (failed_) failed_ = now;
   asked_at_ = compared_at_ = now;
+}
+
+void DurableState::allow_for_pause(Nanos length, Counter now) {
+  const Nanos most = length + length / 1000 + calendar_tick();
+  if (most > kMaxCounter / 16) return on_parting(std::nullopt, now);
+  on_parting(Slip{.behind = most}, now);
+  for (Saved* saved : {&wanted_, &on_disk_}) saved->pause_allowed += saved->recall ? most : 0;
 }
 
 DurableState::Step DurableState::on_calendar(CalendarTime zero, Counter now) {
@@ -284,6 +292,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.ceiling.reset();
   wanted_.by_counter = false;
   wanted_.recall_is_brisk = true;
+  wanted_.pause_allowed = 0;
   wanted_.recall_in_doubt = wanted_.rebooted_since = wanted_.ceiling_is_rough = false;
   counter_strayed_ = false;
   drifted_at_recall_ = drifted_;

@@ -34,12 +34,15 @@ void FeedFamilies::note(DeviceId anchor, const FeedSource& source, Counter now) 
   if (source.server == 0) return;
   auto own = std::ranges::find(named_, anchor, &Named::anchor);
   if (own == named_.end()) {
-    const auto last_heard = [&](const Named& each) { return each.anchor == self_ ? Counter::never() : each.heard; };
+    const auto last_heard = [&](const Named& each) {
+      return each.anchor == self_ ? Counter::never() : each.heard;
+    };
     own = named_.size() < kMostNamed ? named_.emplace(own) : std::ranges::min_element(named_, {}, last_heard);
   }
   if (own->anchor != anchor || own->source.server != source.server) {
     std::erase_if(met_, [&](const Met& met) {
-      return own->source.server != 0 && (met.anchors.first == own->anchor || met.anchors.second == own->anchor);
+      return own->source.server != 0 &&
+             (met.anchors.first == own->anchor || met.anchors.second == own->anchor);
     });
     *own = {anchor, now};
   }
@@ -75,13 +78,28 @@ void FeedFamilies::give_bits(Counter now) {
   }
 }
 
+void FeedFamilies::review(const Neighbourhood& neighbourhood, Counter now) {
+  hops_to_shared_ = shared_ ? std::optional<std::uint8_t>(0) : std::nullopt;
+  for (const auto& neighbour : neighbourhood.all()) {
+    const ByteView said = neighbour->beacon.extra(BeaconExtra::shared_feed);
+    if (!said.empty() && said[0] < hops_to_shared_.value_or(UINT8_MAX) && neighbourhood.live(*neighbour, now))
+      hops_to_shared_ = said[0] + 1;
+  }
+}
+
+std::optional<BeaconExtra> FeedFamilies::warning() const {
+  if (!hops_to_shared_) return std::nullopt;
+  return BeaconExtra{BeaconExtra::shared_feed, {*hops_to_shared_}};
+}
+
 std::uint32_t FeedFamilies::family(DeviceId anchor) const {
   const auto found = std::ranges::find(named_, anchor, &Named::anchor);
   return found != named_.end() ? found->family : 0;
 }
 
 std::uint32_t FeedFamilies::family(const Neighbour& neighbour) const {
-  return neighbour.beacon.extra(BeaconExtra::feed_source).empty() ? 0 : family(neighbour.claim().device);
+  if (!neighbour.beacon.extra(BeaconExtra::feed_source).empty()) return family(neighbour.claim().device);
+  return hops_to_shared_ && neighbour.beacon.extra(BeaconExtra::shared_feed).empty() ? ~0U : 0;
 }
 
 bool FeedFamilies::is_new(DeviceId anchor, Counter now) const {

@@ -1,10 +1,10 @@
-// Two feeds whose sources meet are of one family, and count once. No word of a third anchor joins them: a host
-// gives no pulse from a server whose receiver is unknown, so there are no chains to follow.
+// Two feeds whose sources meet are of one family, and count once. No word of a third anchor joins them: a
+// host gives no pulse from a server whose receiver is unknown, so there are no chains to follow.
 #pragma once
 
 #include <vector>
 
-#include "device/links/neighbour.h"
+#include "device/links/neighbourhood.h"
 #include "device/timekeeper/feed_source.h"
 
 namespace meshtime {
@@ -21,9 +21,13 @@ class FeedFamilies {
   void note(const Neighbour& anchor, Counter now);
   /// What this device's says.
   [[nodiscard]] std::optional<BeaconExtra> extra() const;
+  /// Call each round. Devices of 0.5 take two feeds of one family for two, and pass that time on. So wherever
+  /// a mine has such a pair, those that know better say so, and the word of any other is of every family.
+  void review(const Neighbourhood& neighbourhood, Counter now);
+  [[nodiscard]] std::optional<BeaconExtra> warning() const;
   /// A bit for each family that the anchor's feed is in. 0 if it names no source.
   [[nodiscard]] std::uint32_t family(DeviceId anchor) const;
-  /// The same, if the neighbour names a source now.
+  /// The same, by what the neighbour says now.
   [[nodiscard]] std::uint32_t family(const Neighbour& neighbour) const;
   /// Its server may yet prove to be that of an anchor which has not been heard, or has not polled.
   [[nodiscard]] bool is_new(DeviceId anchor, Counter now) const;
@@ -50,6 +54,7 @@ class FeedFamilies {
   std::vector<Named> named_;
   std::vector<Met> met_;
   bool shared_ = false;
+  std::optional<std::uint8_t> hops_to_shared_;
 };
 
 }  // namespace meshtime

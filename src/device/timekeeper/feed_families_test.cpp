@@ -14,9 +14,11 @@ void expect_no_true_time(TestRoom& room, int seconds) {
   }
 }
 
-/// Three servers, each of which follows the one before. Hosts give pulses from such only with a receiver named.
+/// Three servers, each of which follows the one before. Hosts give pulses from such only with a receiver
+/// named.
 void lay_a_chain(TestRoom& room, std::array<DeviceId, 3> anchors) {
-  for (std::uint32_t link = 0; link < 3; ++link) room.nodes[anchors.at(link)].feed_source = {link + 1, link, 77};
+  for (std::uint32_t link = 0; link < 3; ++link)
+    room.nodes[anchors.at(link)].feed_source = {link + 1, link, 77};
 }
 
 TEST(FeedFamilies, TheEndsOfAChainCountOnceWhileItsMiddleIsLateOrRestarts) {
@@ -76,6 +78,14 @@ TEST(FeedFamilies, ALiarThatNamesTheSourcesOfTwoSoundFeedsDoesNotMakeThemOne) {
     room.run(90 * kSecond);
     EXPECT_TRUE(room.answer(5).anchored) << liar;
   }
+}
+
+TEST(FeedFamilies, APairWithOneSourceTakesNoTimeFromThoseThatAThirdFeedReaches) {
+  TestRoom room(12, 3, 1);
+  room.reach = 3;
+  for (DeviceId device = 0; device < 3; ++device) room.nodes[device].feed_source = {1 + device / 2};
+  room.run(120 * kSecond);
+  for (DeviceId device = 0; device < 12; ++device) EXPECT_TRUE(room.answer(device).anchored) << device;
 }
 
 // Anchors come, go and change their servers. More come than it can keep.

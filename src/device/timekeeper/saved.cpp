@@ -94,8 +94,10 @@ Carry carry_from(const SavedClocks& then, CalendarTime calendar_zero, const Host
   if (then.counter && then.counter->name == clocks.counter.name) {
     const Carry by_counter = between(then.counter->zero, clocks.counter.origin);
     const Counter written = saved.recall ? saved.recall->at.value_or(Counter{}) : Counter{};
+    saved.may_have_paused = verdict.may_have_paused;
     saved.by_counter =
-        !by_counter || !by_calendar || base.witness == nullptr || !base.witness->is_off_date() ||
+        saved.may_have_paused > 0 || !by_counter || !by_calendar || base.witness == nullptr ||
+        !base.witness->is_off_date() ||
         *by_counter - *by_calendar <= base.tick + drift(written.ns + *by_counter, kTimelinePpb);
     if (saved.by_counter) return by_counter;
   }

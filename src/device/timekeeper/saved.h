@@ -33,7 +33,10 @@ struct Saved {
   bool ceiling_is_older = false;  ///< It may be from before the last era.
   /// How far the reading of the calendar that they were saved against lagged then.
   std::optional<Nanos> calendar_lag;
-  Nanos chips_differ = 0;        ///< How far the host's chips may put them from where that calendar has.
+  Nanos chips_differ = 0;     ///< How far the host's chips may put them from where that calendar has.
+  Nanos may_have_paused = 0;  ///< Since they were saved, as in `CalendarVerdict`.
+  /// So much of the recall's width is for a pause that may never have been. No time was given up there.
+  Nanos pause_allowed = 0;
   bool calendar_failed = false;  ///< It will never be known to have run since.
   bool by_counter = false;       ///< Its instants came on a counter that ran on, and on no calendar.
 };

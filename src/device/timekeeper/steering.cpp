@@ -74,7 +74,9 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
     const auto course = target ? target : beside_leased_group(situation, *mine);
     if (!course) return target;
     const MeshTime start{course->at(now.ns)};
-    if (start >= floor_.last_possible(mine->time_line, first.waited, caps) && start > first.ceiling)
+    Interval<MeshTime> line = mine->time_line;
+    line.latest = std::max(line.earliest, line.latest - first.pause_allowed);
+    if (start >= floor_.last_possible(line, first.waited, caps) && start > first.ceiling)
       clock_.set(now, start, course->ppb);
   }
   return target;

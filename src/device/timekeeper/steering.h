@@ -19,6 +19,7 @@ class Steering {
   struct FirstTime {
     Nanos waited = 0;  ///< Since the device could last have given a time.
     std::optional<MeshTime> ceiling;
+    Nanos pause_allowed = 0;  ///< As in `Saved`.
   };
 
   void restore(std::int64_t lead_s, const std::optional<Recall>& recall);

@@ -80,7 +80,15 @@ struct BeaconTiming {
 /// A field that few beacons have. A device passes over any kind that it does not know, so a later release can
 /// add one.
 struct BeaconExtra {
-  enum Kind : std::uint8_t { dense_trails = 0, unsaved = 1, feed_source = 2, paused = 3, earlier_era = 4 };
+  enum Kind : std::uint8_t {
+    dense_trails = 0,
+    unsaved = 1,
+    feed_source = 2,
+    paused = 3,
+    earlier_era = 4,
+    leap = 6,
+    shared_feed = 7
+  };
   Kind kind = dense_trails;
   Bytes body;
 };

@@ -60,17 +60,19 @@ std::uint64_t hash_of(std::string_view text) {
 
 std::uint64_t name_of(const fs::path& chip) { return hash_of(description_of(chip)); }
 
-/// Linux numbers buses, and devices that have no address, as it finds them: the 1 of `1-0068`, `spi1.0`, `00:01`
-/// and `rk808-rtc.1.auto`.
+/// Linux numbers buses, and devices that have no address, as it finds them: the 1 of `1-0068`, `spi1.0`,
+/// `00:01` and `rk808-rtc.1.auto`.
 std::vector<std::uint64_t> other_names_of(const fs::path& chip) {
   const std::string device = device_of(chip);
   std::smatch parts;
-  if (!std::regex_match(device, parts, std::regex(R"((|spi|00:|.*\.)(\d+)(-[0-9a-f]{4}|\.\d+|\.auto|))"))) return {};
+  if (!std::regex_match(device, parts, std::regex(R"((|spi|00:|.*\.)(\d+)(-[0-9a-f]{4}|\.\d+|\.auto|))")))
+    return {};
   const std::string description = description_of(chip);
   std::vector<std::uint64_t> names;
   for (int number = 0; number < kMostBuses; ++number) {
-    const std::string other =
-        parts.str(1) + (parts[1] == "00:" ? fmt::format("{:02x}", number) : std::to_string(number)) + parts.str(3);
+    const std::string other = parts.str(1) +
+                              (parts[1] == "00:" ? fmt::format("{:02x}", number) : std::to_string(number)) +
+                              parts.str(3);
     std::string text = description;
     for (auto at = text.find(device); at != std::string::npos; at = text.find(device, at + other.size()))
       text.replace(at, device.size(), other);

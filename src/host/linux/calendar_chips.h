@@ -24,7 +24,8 @@ struct ChipReading {
   Nanos lag = kSecond;            ///< By how much `less_raw` can have been too little then.
   bool was_reset =
       false;  ///< It has been seen with no date in this run of the kernel, so it timed no blackout.
-  std::vector<std::uint64_t> other_names;  ///< Those that it has under a kernel that numbers its bus otherwise.
+  std::vector<std::uint64_t>
+      other_names;  ///< Those that it has under a kernel that numbers its bus otherwise.
 };
 
 class CalendarChips {

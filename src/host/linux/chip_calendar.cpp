@@ -14,12 +14,22 @@ constexpr Nanos kTieRoom = 15 * kMillisecond;
 /// Those of 0.5 were saved again once they had moved by 100 ms.
 constexpr Nanos kEarlierTieRoom = 120 * kMillisecond;
 constexpr Nanos kLongestUnread = 600 * kSecond;
+constexpr Nanos kRulesWithin = 20 * kSecond;
+/// A device that has ruled for a pause gives no time. It tells its neighbours and its journal before it ends.
+constexpr Nanos kTellsWithin = 2 * kSecond;
 constexpr std::string_view kPaused = "the calendar's chip shows that the host was paused";
 
 /// The tie that it has kept, unless that has ceased to hold or could be much narrower.
 Interval<Nanos> kept_or(const std::optional<Interval<Nanos>>& kept, Interval<Nanos> tie, Nanos room) {
   const Interval<Nanos> roomy = tie.widened(room);
   return kept && kept->holds(tie) && kept->width() <= 2 * roomy.width() ? *kept : roomy;
+}
+
+/// That chip's last reading, if both are sound.
+const ChipReading* sound_before(const ChipReading& chip, RawTime now, const HostReading& last) {
+  const auto was = std::ranges::find(last.chips, chip.name, &ChipReading::name);
+  return was != last.chips.end() && fault_of(*was, last.now).empty() && fault_of(chip, now).empty() ? &*was
+                                                                                                    : nullptr;
 }
 
 }  // namespace
@@ -70,19 +80,48 @@ bool ChipCalendar::is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const
   });
 }
 
-Nanos ChipCalendar::pause_by_any_chip(const HostReading& last, const MineRules& rules) {
+std::optional<CalendarLeap> ChipCalendar::leap_since(const HostReading& last) const {
+  std::optional<CalendarLeap> found;
+  for (const ChipReading& chip : host_.chips) {
+    const ChipReading* was = sound_before(chip, host_.now, last);
+    if (was == nullptr) continue;
+    const bool is_own = chip.name == base_.name;
+    const Nanos by = chip.less_raw - was->less_raw;
+    const CalendarLeap leap{
+        by, !is_off_date(chip.less_raw, by, is_own ? zone_ : zone_of(past_date(was->less_raw)))};
+    if (is_own) return by > kSecond ? std::optional(leap) : std::nullopt;
+    if (by > kSecond && (!found || found->onto_date)) found = leap;
+  }
+  return found;
+}
+
+bool ChipCalendar::awaits_ruling(const HostReading& last) {
+  const auto leap = leap_since(last);
+  if (!leap) doubt_.reset();
+  if (leap && !doubt_) {
+    leap_ = leap;
+    if (!leap->onto_date) doubt_ = {host_.now + kRulesWithin};
+  }
+  return doubt_ && host_.now < doubt_->until;
+}
+
+void ChipCalendar::rule_on_leap(bool paused) {
+  if (doubt_) doubt_ = {read_at_ + (paused ? kTellsWithin : 0), paused};
+}
+
+Nanos ChipCalendar::pause_by_any_chip(const HostReading& last, const MineRules& rules,
+                                      std::optional<bool> paused) {
   const auto before = std::exchange(gained_, {});
   Nanos pause = 0;
   for (const ChipReading& chip : host_.chips) {
-    const auto was = std::ranges::find(last.chips, chip.name, &ChipReading::name);
-    if (was == last.chips.end() || !fault_of(*was, last.now).empty() || !fault_of(chip, host_.now).empty())
-      continue;
+    const ChipReading* was = sound_before(chip, host_.now, last);
+    if (was == nullptr) continue;
     const Nanos leap =
         chip.less_raw - was->less_raw + (before.contains(chip.name) ? before.at(chip.name) : 0);
     if (leap <= kSecond) {
       gained_[chip.name] =
           std::max<Nanos>(leap - drift(host_.now - last.now, 2 * rules.ratings.offset_ppb), 0);
-    } else if (is_off_date(chip.less_raw, leap, zone_of(past_date(was->less_raw)))) {
+    } else if (paused.value_or(is_off_date(chip.less_raw, leap, zone_of(past_date(was->less_raw))))) {
       pause = pause == 0 ? leap : pause;
     }
   }
@@ -97,13 +136,19 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
            std::abs(chip.less_raw - last->less_raw) > std::max(chip.lag, last->lag) + kTieRoom;
   };
   lost_count_ = lost_count_ || (!awaited_.empty() && std::ranges::any_of(reading.chips, has_moved));
-  const HostReading last = std::exchange(host_, std::move(reading));
-  const RawTime now = host_.now;
+  HostReading last = std::exchange(host_, std::move(reading));
+  const RawTime now = read_at_ = host_.now;
+  if (awaits_ruling(last)) {
+    host_ = std::move(last);
+    return "";
+  }
+  const auto paused = doubt_ ? std::optional(doubt_->paused) : std::nullopt;
+  doubt_.reset();
   const auto own = std::ranges::find(host_.chips, base_.name, &ChipReading::name);
   const bool own_is_sound = own != host_.chips.end() && fault_of(*own, now).empty();
   if (own_is_sound) {
     const Nanos leap = own->less_raw - set_by_ - less_raw_;
-    if (std::abs(leap) > kSecond && !is_off_date(own->less_raw, leap, zone_)) {
+    if (std::abs(leap) > kSecond && !paused.value_or(is_off_date(own->less_raw, leap, zone_))) {
       set_by_ += leap;
       zone_ = zone_of(past_date(own->less_raw));
     } else if (leap > kSecond && relies_on_chips(rules)) {
@@ -113,11 +158,10 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
     lag_ = own->lag;
     ticked_ = own->ticked;
     gained_.clear();
-  } else if (const Nanos pause = pause_by_any_chip(last, rules); pause > 0) {
+  } else if (const Nanos pause = pause_by_any_chip(last, rules, paused); pause > 0) {
     if (relies_on_chips(rules)) return kPaused;
     less_raw_ += pause;
   }
-  may_have_paused_ = false;
   keep_ties();
   // What it saves from then on is tied to whatever chips there are, and a new start would break its
   // forecasts.
@@ -218,11 +262,7 @@ CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
   // The device may have read the calendar before its chip was trimmed, or after.
   if (verdict.ahead)
     verdict.ahead = verdict.ahead->widened(std::abs(less_raw_ - first_less_raw_) + std::abs(set_by_));
-  // The verdict then holds both a pause and none, and the counter is not to be preferred to it.
-  if (const Nanos leap = leap_with_date(*then); leap > 0 && verdict.ahead) {
-    verdict.ahead->latest += leap;
-    may_have_paused_ = true;
-  }
+  verdict.may_have_paused = leap_with_date(*then);
   return verdict;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <utility>
 
 #include "device/roster/roster.h"
 #include "host/linux/chip_choice.h"
@@ -41,7 +42,7 @@ class ChipCalendar : public CalendarWitness {
   /// start times as it would a blackout. Or, until the device `has_time`, it has long been silent, or one has
   /// come.
   std::string_view take(const MineRules& rules, HostReading reading, bool has_time);
-  [[nodiscard]] RawTime read_at() const { return host_.now; }
+  [[nodiscard]] RawTime read_at() const { return read_at_; }
   [[nodiscard]] const CalendarBase& base() const { return base_; }
   [[nodiscard]] const std::vector<ChipReading>& chips() const { return host_.chips; }
   /// A chip that may have timed the last blackout is missing, and nothing else has given the device a time.
@@ -55,15 +56,19 @@ class ChipCalendar : public CalendarWitness {
   }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
-  [[nodiscard]] bool is_off_date() const override {
-    return may_have_paused_ || is_off_date(less_raw_ + set_by_, 0, zone_);
-  }
+  [[nodiscard]] bool is_off_date() const override { return is_off_date(less_raw_ + set_by_, 0, zone_); }
+  std::optional<CalendarLeap> take_leap() override { return std::exchange(leap_, std::nullopt); }
+  void rule_on_leap(bool paused) override;
   CalendarVerdict judge(std::uint64_t name, ByteView note) override;
 
  private:
   [[nodiscard]] bool is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const;
+  /// Since that reading: of its own chip, or of any if that is not sound.
+  [[nodiscard]] std::optional<CalendarLeap> leap_since(const HostReading& last) const;
+  /// Tells the device of any leap. True if nothing can be made of this reading before it has ruled.
+  bool awaits_ruling(const HostReading& last);
   /// Adds up what each has gained since that reading. 0 until that shows a pause.
-  Nanos pause_by_any_chip(const HostReading& last, const MineRules& rules);
+  Nanos pause_by_any_chip(const HostReading& last, const MineRules& rules, std::optional<bool> paused);
   [[nodiscard]] Nanos past_date(Nanos less_raw) const { return host_.now.ns + less_raw - host_.date; }
   [[nodiscard]] Nanos date_lead() const { return host_.date - host_.now.ns; }
   /// How far the chips have leapt with the date since a note of this run, or 0. They may have been set from
@@ -76,13 +81,19 @@ class ChipCalendar : public CalendarWitness {
 
   LastStart last_;
   std::uint64_t run_;
-  HostReading host_;
+  HostReading host_;  ///< The last reading that it has taken.
+  RawTime read_at_ = host_.now;
+  std::optional<CalendarLeap> leap_;
+  struct Doubt {
+    RawTime until;
+    bool paused = true;  ///< Unless the device rules otherwise.
+  };
+  std::optional<Doubt> doubt_;
   ChipTies kept_ties_;
   std::optional<Interval<Nanos>> kept_date_;
   std::uint32_t edition_ = 0;
   std::vector<std::uint64_t> awaited_;     ///< Chips without which the last blackout cannot be timed.
   std::map<std::uint64_t, Nanos> gained_;  ///< By chip, beyond any drift, while it follows none.
-  bool may_have_paused_ = false;           ///< By the last verdict, until the next reading.
   bool lost_count_ = false;
   bool had_time_ = false;
   std::optional<RawTime> ticked_;  ///< Of the chip that it follows. Absent if there is none.

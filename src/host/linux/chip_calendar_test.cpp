@@ -115,6 +115,7 @@ class Host {
     for (const MeshTime end = time_ + span; time_ < end && !testing::Test::HasFailure();) {
       pass(kSecond, true);
       if (!calendar_.value().take(kRules, read(), has_time_).empty()) start();
+      if (calendar_.value().take_leap()) calendar_.value().rule_on_leap(false);
       DurableState& durable = durable_.value();
       const CalendarTime zero = calendar_.value().at(raw_) - counter().ns;
       durable.time_edge(zero, calendar_.value().lag(raw_), counter());
@@ -137,7 +138,12 @@ class Host {
 
   void pause_while_running(Nanos pause) {
     pass(pause, false);
-    ASSERT_NE(calendar_.value().take(kRules, read(), has_time_), "");
+    ChipCalendar& calendar = calendar_.value();
+    ASSERT_EQ(calendar.take(kRules, read(), has_time_), "");
+    ASSERT_FALSE(calendar.take_leap().value().onto_date);
+    calendar.rule_on_leap(true);
+    pass(3 * kSecond, true);
+    ASSERT_NE(calendar.take(kRules, read(), has_time_), "");
     judged_.after_pauses += start() ? 1 : 0;
   }
 
@@ -217,26 +223,44 @@ TEST(ChipCalendar, AChipThatWasSetAfterTheStartAddsUpShortPausesButNotItsDrift) 
   EXPECT_FALSE(lost_until_noticed(drift(5 * kSecond, 2 * kRules.ratings.offset_ppb)));
 }
 
-bool shows_a_pause(Nanos chip_leap, Nanos date_leap) {
+struct Outcome {
+  std::optional<CalendarLeap> told;
+  bool restarts = false;
+};
+
+/// The chip is ahead by that from 20 s on, for as long as it `lasts`. The device gives any `ruling` in 6 s.
+Outcome after_a_leap(Nanos chip_leap, Nanos date_leap, std::optional<bool> ruling, Nanos lasts = kToday) {
   const auto read = [&](Nanos at) {
-    const ChipReading chip{7,           "",  true, true, kToday + (at < 20 * kSecond ? 0 : chip_leap),
-                           RawTime{at}, kLag};
-    return HostReading{{at}, kToday + at + (at < 20 * kSecond ? 0 : date_leap), {chip}};
+    const bool leapt = at >= 20 * kSecond && at < 20 * kSecond + lasts;
+    const ChipReading chip{7, "", true, true, kToday + (leapt ? chip_leap : 0), RawTime{at}, kLag};
+    return HostReading{{at}, kToday + at + (leapt ? date_leap : 0), {chip}};
   };
   ChipCalendar calendar(kRules, 1, read(0), {});
-  for (Nanos at = kSecond; at < 30 * kSecond; at += kSecond) {
-    if (!calendar.take(kRules, read(at), true).empty()) return true;
+  Outcome outcome;
+  for (Nanos at = kSecond; at < 60 * kSecond && !outcome.restarts; at += kSecond) {
+    outcome.restarts = !calendar.take(kRules, read(at), true).empty();
+    if (const auto leap = calendar.take_leap()) outcome.told = leap;
+    if (at == 26 * kSecond && ruling) calendar.rule_on_leap(*ruling);
+    EXPECT_EQ(calendar.at({at}).ns - at, calendar.base().shift + kToday) << "the calendar has followed it";
   }
-  return false;
+  return outcome;
 }
 
 TEST(ChipCalendar, ADateAndAChipThatAreSetTogetherEndNoStart) {
-  EXPECT_FALSE(shows_a_pause(600 * kSecond, 600 * kSecond));
+  EXPECT_FALSE(after_a_leap(600 * kSecond, 600 * kSecond, std::nullopt).restarts);
 }
 
-TEST(ChipCalendar, DISABLED_APauseIsToldFromAChipThatIsSetOrLeaps) {
-  EXPECT_TRUE(shows_a_pause(3'600 * kSecond, 0)) << "a pause passes for summer time";
-  EXPECT_FALSE(shows_a_pause(5 * kSecond, 0)) << "a faulty chip passes for a pause";
+TEST(ChipCalendar, ALeapThatLooksLikeAChipBeingSetIsStillToldToTheDevice) {
+  EXPECT_EQ(after_a_leap(3'600 * kSecond, 0, false).told.value().by, 3'600 * kSecond) << "as to summer time";
+  EXPECT_EQ(after_a_leap(20 * kSecond, 20 * kSecond, false).told.value().by, 20 * kSecond);
+}
+
+TEST(ChipCalendar, AChipThatLeapsOffTheDateEndsTheStartUnlessThatIsRuledNoPauseOrItComesBack) {
+  EXPECT_TRUE(after_a_leap(5 * kSecond, 0, true).restarts);
+  EXPECT_TRUE(after_a_leap(5 * kSecond, 0, std::nullopt).restarts);
+  EXPECT_FALSE(after_a_leap(5 * kSecond, 0, false).restarts);
+  EXPECT_FALSE(after_a_leap(5 * kSecond, 0, false, 20 * kSecond).restarts);
+  EXPECT_FALSE(after_a_leap(5 * kSecond, 0, std::nullopt, 2 * kSecond).restarts);
 }
 
 }  // namespace

@@ -40,7 +40,8 @@ void follow_renumbering(ChipNote& note, std::span<const ChipReading> chips) {
     const auto was = [&](const auto& tie) { return may_be(chip, tie.first); };
     if (std::ranges::count_if(note.ties, was) != 1) continue;
     const auto tie = std::ranges::find_if(note.ties, was);
-    if (std::ranges::count_if(chips, [&](const ChipReading& each) { return may_be(each, tie->first); }) != 1) continue;
+    if (std::ranges::count_if(chips, [&](const ChipReading& each) { return may_be(each, tie->first); }) != 1)
+      continue;
     auto renamed = note.ties.extract(tie);
     renamed.key() = chip.name;
     note.ties.insert(std::move(renamed));

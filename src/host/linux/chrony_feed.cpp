@@ -8,8 +8,8 @@
 namespace meshtime {
 namespace {
 
-/// A sample cannot state its error. These are half the `delay` that packaging/chrony.conf gives each source, so
-/// that chrony's own bound holds.
+/// A sample cannot state its error. These are half the `delay` that packaging/chrony.conf gives each source,
+/// so that chrony's own bound holds.
 constexpr Nanos kWidestUtc = kMillisecond;
 constexpr Nanos kWidestMesh = kSecond;
 
@@ -36,8 +36,8 @@ void ChronyFeed::on_wake() {
   if (!answer.time || !answer.interval) return;
   const Nanos doubt = answer.interval->width() + clocks.raw.width();
   if (doubt > kWidestMesh) return trouble_.note("it gets no samples while the bound is over a second wide");
-  const bool utc = answer.anchored && doubt <= kWidestUtc &&
-                   doubt_about({answer.time->ns}, true, port_->roster()).empty();
+  const bool utc =
+      answer.anchored && doubt <= kWidestUtc && doubt_about({answer.time->ns}, true, port_->roster()).empty();
   const auto& path = utc && config_.utc_socket ? config_.utc_socket : config_.mesh_socket;
   const Nanos posix = posix_from_tai(answer.time->ns);
   if (!path || ntp::near_month_end(posix)) return;

@@ -52,8 +52,10 @@ void FeedGate::offer(Port& port, const FeedPulse& pulse, bool from_utc) {
   // The device outvotes and flags a wrong feed, and it may be the others that are wrong. So this only warns.
   const Answer answer = port.answer(pulse.counter);
   if (answer.true_interval || !unmatched_since_) unmatched_since_ = pulse.counter;
-  const std::string differs = disagreement(pulse, answer);
-  trouble_.note(differs.empty() && pulse.counter - *unmatched_since_ > kMatchedWithin ? kAlone : differs);
+  std::string problem = disagreement(pulse, answer);
+  if (pulse.counter - *unmatched_since_ > kMatchedWithin)
+    problem += fmt::format("{}{}", problem.empty() ? "" : "; ", kAlone);
+  trouble_.note(problem);
   port.on_feed(pulse);
 }
 

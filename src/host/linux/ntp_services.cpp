@@ -130,9 +130,10 @@ void NtpAnchor::take(const Datagram& datagram) {
                                           posix_from_tai(latest_known_date(port_->roster()).ns));
   if (!sample.problem.empty()) return gate_.drop(sample.problem, next_poll_ == HostTime::never());
   if (const std::string why = ntp::why_untraced(*reply); !why.empty() && config_.source.empty()) {
-    return gate_.drop(why +
-                      ". So it may be serving its own clock, or be one feed with another anchor's. Ask a server "
-                      "that has a receiver, or name the one behind this as `source` in [anchor]");
+    return gate_.drop(
+        why +
+        ". So it may be serving its own clock, or be one feed with another anchor's. Ask a server "
+        "that has a receiver, or name the one behind this as `source` in [anchor]");
   }
   oscillator_.now();  // Throws if the host slept during the exchange.
   const FeedSource source{server_name_, upstream_of(*reply),

@@ -94,7 +94,8 @@ TEST(ClockHistory, BoundsHoldHoweverOftenTheFrequencyIsSetBesideASlew) {
   }
 }
 
-// It gains 2 ms in the first half of a second, and loses them in the other.
+// By its tick, it gains 2 ms in the first half of a second, and loses them in the other. A clock that nobody
+// steers gives the same two pairs, and the same stamp 2 ms later.
 TEST(ClockHistory, DISABLED_BoundsHoldThroughThreeChangesOfRateThatCancel) {
   ClockHistory history({{}, 0, 0}, kKernelSlewPpb);
   ASSERT_TRUE(history.add({{{kSecond}, {kSecond}}, kSecond, 0}, false));

@@ -13,8 +13,8 @@ namespace {
 /// Receivers of satellites, of radio stations and of a laboratory's telephone service: those of RFC 5905's
 /// figure 12, and later systems. Servers add letters, as in kPPS and GPS0. PTP, PHC, IRIG, SHM and SOCK name
 /// only the way by which another clock's time comes.
-constexpr std::array kReceivers{"GPS", "GNS", "GAL", "GLO", "GLN", "BDS",  "QZS",  "GOES", "NMEA",
-                                "PPS", "WWV", "DCF", "PZF", "HBG", "MSF",  "JJY",  "BPC",  "LORC",
+constexpr std::array kReceivers{"GPS", "GNS", "GAL", "GLO", "GLN",  "BDS",  "QZS", "GOES", "NMEA",
+                                "PPS", "WWV", "DCF", "PZF", "HBG",  "MSF",  "JJY", "BPC",  "LORC",
                                 "TDF", "CHU", "PTB", "DFM", "NIST", "ACTS", "USNO"};
 
 std::string letters_of(std::uint32_t id) {

@@ -15,13 +15,15 @@ TEST(NtpLineage, AnIpv6AddressIsNamedByItsMd5) {
 
 std::string why_untraced(std::uint8_t stratum, std::string code) {
   code.resize(4);
-  return ntp::why_untraced({.stratum = stratum, .reference_id = Reader(bytes_of(code)).word<std::uint32_t>()});
+  return ntp::why_untraced(
+      {.stratum = stratum, .reference_id = Reader(bytes_of(code)).word<std::uint32_t>()});
 }
 
 TEST(NtpLineage, OnlyAServerWithAReceiverOfItsOwnIsTraced) {
   for (const char* code : {"GPS", "GPS0", "GPSs", "kPPS", "PPS1", "GNSS", "NMEA", "GAL", "DCFa", "WWVB"})
     EXPECT_EQ(why_untraced(1, code), "") << code;
-  for (const char* code : {"", "LOCL", "LOOP", "XNON", "FREE", "VMTP", "PHC0", "PTP", "SHM0", "SOC0", "SOCK", "IRIG"})
+  for (const char* code :
+       {"", "LOCL", "LOOP", "XNON", "FREE", "VMTP", "PHC0", "PTP", "SHM0", "SOC0", "SOCK", "IRIG"})
     EXPECT_NE(why_untraced(1, code), "") << code;
   EXPECT_EQ(why_untraced(1, "a\n\xff"), "its reference id, \"A??\", names no receiver");
 }

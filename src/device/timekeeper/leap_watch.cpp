@@ -1,0 +1,72 @@
+#include "device/timekeeper/leap_watch.h"
+
+#include <cstdlib>
+
+namespace meshtime {
+namespace {
+
+/// A host finds an edge of its chip's tick every two seconds, and looks at that every second.
+constexpr Nanos kChipsReadWithin = 3 * kSecond;
+/// A chip that is set from the date moves by its own error too.
+constexpr Nanos kLeapsDiffer = 2 * kSecond;
+/// Longer than an anchor may take to poll.
+constexpr Nanos kFeedsSpeakWithin = 40 * kSecond;
+
+}  // namespace
+
+Nanos LeapWatch::tells_for() const { return 2 * kChipsReadWithin + silence_; }
+
+void LeapWatch::on_leap(CalendarLeap leap, Counter now) {
+  // One that only feeds could still exclude is not forgotten.
+  const bool shared = own_ && own_->shared && !own_->ruled;
+  if (shared && leap.onto_date) leap.by += own_->leap.by;
+  own_ = {leap, now, shared};
+}
+
+// A leap off the date is a fault if it is no pause, so more of them than the liars show one. Any number of
+// hosts may be set at once, so a leap onto the date is a pause only if no sound neighbour missed it.
+bool LeapWatch::may_be_shared(const Own& own, const Neighbourhood& neighbourhood, Counter now) const {
+  const auto is_alike = [&](const Told& told) {
+    return !own.leap.onto_date || std::abs(told.by - own.leap.by) < kLeapsDiffer;
+  };
+  const auto moved = static_cast<std::size_t>(std::ranges::count_if(told_, is_alike));
+  if (!own.leap.onto_date && moved >= std::max<std::size_t>(liars_, 1)) return true;
+  std::size_t unmoved = 0;
+  for (const auto& neighbour : neighbourhood.all()) {
+    const auto told = std::ranges::find(told_, neighbour->claim().device, &Told::device);
+    if (neighbourhood.live(*neighbour, now) && (told == told_.end() || !is_alike(*told))) ++unmoved;
+  }
+  return unmoved <= liars_ && (moved > 0 || now - own.at > kChipsReadWithin);
+}
+
+std::optional<LeapWatch::Ruling> LeapWatch::review(const Neighbourhood& neighbourhood, Nanos truth_silence,
+                                                   Counter now) {
+  std::erase_if(told_, [&](const Told& told) { return std::abs(now - told.at) > tells_for(); });
+  for (const auto& neighbour : neighbourhood.all()) {
+    const ByteView said = neighbour->beacon.extra(BeaconExtra::leap);
+    if (said.empty() || !neighbourhood.live(*neighbour, now)) continue;
+    const DeviceId device = neighbour->claim().device;
+    std::erase_if(told_, [&](const Told& told) { return told.device == device; });
+    told_.push_back({device, Reader(said).natural(kMaxTime / kMillisecond) * kMillisecond, now});
+  }
+  if (!own_ || own_->ruled) return std::nullopt;
+  Own& own = *own_;
+  own.shared = own.shared || may_be_shared(own, neighbourhood, now);
+  // Feeds that are heard measure a pause, which is better than to allow for one.
+  const bool paused = own.shared && (!own.leap.onto_date || truth_silence > kFeedsSpeakWithin);
+  own.ruled = paused || now - own.at > (own.shared ? kFeedsSpeakWithin + truth_silence : tells_for());
+  return own.ruled ? std::optional(Ruling{own.leap, paused}) : std::nullopt;
+}
+
+std::optional<CalendarLeap> LeapWatch::on_clock_fault() {
+  return own_ && !std::exchange(own_->ruled, true) ? std::optional(own_->leap) : std::nullopt;
+}
+
+std::optional<BeaconExtra> LeapWatch::extra(Counter now) const {
+  if (!own_ || std::abs(now - own_->at) > tells_for()) return std::nullopt;
+  Writer out;
+  out.natural(own_->leap.by / kMillisecond);
+  return BeaconExtra{BeaconExtra::leap, out.take()};
+}
+
+}  // namespace meshtime

@@ -1,0 +1,54 @@
+// A chip that leaps ahead of the counter was set, or is faulty, or ran on through a pause. No host can tell
+// which. But a pause that no link shows was shared by every neighbour, and their chips show it too.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/base/host_clocks.h"
+#include "device/links/neighbourhood.h"
+
+namespace meshtime {
+
+class LeapWatch {
+ public:
+  explicit LeapWatch(const MineRules& rules)
+      : liars_(static_cast<std::size_t>(rules.tolerated_faults)), silence_(Pace(rules).silence) {}
+
+  struct Ruling {
+    CalendarLeap leap;
+    bool paused = false;  ///< Nothing excludes that.
+  };
+
+  void on_leap(CalendarLeap leap, Counter now);
+  /// Call each round. It rules once on each leap. `truth_silence` is the time since feeds bore the device
+  /// out.
+  std::optional<Ruling> review(const Neighbourhood& neighbourhood, Nanos truth_silence, Counter now);
+  /// Links or feeds have shown a fault by themselves. Gives any leap that awaited a ruling.
+  std::optional<CalendarLeap> on_clock_fault();
+  /// What to tell neighbours.
+  [[nodiscard]] std::optional<BeaconExtra> extra(Counter now) const;
+
+ private:
+  struct Told {
+    DeviceId device = 0;
+    Nanos by = 0;
+    Counter at;
+  };
+  struct Own {
+    CalendarLeap leap;
+    Counter at;
+    bool shared = false;
+    bool ruled = false;
+  };
+
+  [[nodiscard]] Nanos tells_for() const;
+  [[nodiscard]] bool may_be_shared(const Own& own, const Neighbourhood& neighbourhood, Counter now) const;
+
+  std::size_t liars_;
+  Nanos silence_;
+  std::vector<Told> told_;  ///< Kept for a while, as a neighbour that was paused starts again.
+  std::optional<Own> own_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,118 @@
+// Chips leap on some devices of a mine, or on all. Each host notices within three seconds.
+#include <gtest/gtest.h>
+
+#include "device/bounds/windows.h"
+#include "device/timekeeper/test_room.h"
+
+namespace meshtime {
+namespace {
+
+struct Chip : CalendarWitness {
+  [[nodiscard]] Bytes note() const override { return {}; }
+  [[nodiscard]] std::uint32_t edition() const override { return 0; }
+  CalendarVerdict judge(std::uint64_t /*name*/, ByteView /*note*/) override { return {}; }
+  std::optional<CalendarLeap> take_leap() override { return std::exchange(leap, std::nullopt); }
+  void rule_on_leap(bool was_paused) override { paused = was_paused; }
+
+  std::optional<CalendarLeap> leap;
+  std::optional<bool> paused;
+};
+
+class Guests {
+ public:
+  Guests(std::uint64_t seed, DeviceId anchors)
+      : chips(5 + seed * 7 % 6),
+        room(static_cast<DeviceId>(chips.size()), anchors, seed,
+             {.calendar = seed % 2 == 0 ? CalendarKind::battery : CalendarKind::none}) {
+    room.reach = 3;
+    for (DeviceId device = 0; device < chips.size(); ++device) {
+      room.nodes[device].calendar_base.witness = &chips[device];
+      room.start(device, 0);
+    }
+    room.run(100 * kSecond + room.random.below(20 * kSecond));
+  }
+
+  /// The first `count` leap, in any order.
+  void leap(std::size_t count, Nanos by, bool onto_date) {
+    std::multimap<Nanos, std::size_t> turns;
+    for (std::size_t device = 0; device < count; ++device)
+      turns.emplace(room.now + room.random.below(3 * kSecond), device);
+    for (const auto& [at, device] : turns) {
+      room.run(at - room.now);
+      chips[device].leap = {by + room.random.below(kSecond / 2), onto_date};
+    }
+  }
+
+  void expect_no_loss_of_time() {
+    for (int second = 0; second < 70; ++second, room.run(kSecond)) {
+      for (DeviceId device = 0; device < chips.size(); ++device)
+        ASSERT_LT(room.answer(device).interval.value().width(), kMillisecond)
+            << device << " after " << second;
+    }
+  }
+
+  std::deque<Chip> chips;
+  TestRoom room;
+};
+
+TEST(LeapWatch, BoundsHoldBothAPauseAndNoneIfAllChipsLeapOntoTheirDatesAndNoFeedCanTell) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Guests mine(seed, 0);
+    TestRoom& room = mine.room;
+    const Nanos pause = seed == 8 ? 3'600 * kSecond : 3 * kSecond << seed;
+    const Interval<MeshTime> before = room.answer(0).interval.value();
+    const Nanos began = room.now;
+    mine.leap(mine.chips.size(), pause, true);
+    room.run(4 * kSecond);
+    for (int second = 0; second < 150; ++second, room.run(kSecond)) {
+      const Nanos passed = room.now - began;
+      for (DeviceId device = 0; device < mine.chips.size(); ++device) {
+        const auto now = room.answer(device).interval;
+        ASSERT_TRUE(now || second < 50)
+            << device << " has no time: " << static_cast<int>(room.answer(device).reason);
+        if (!now) continue;
+        ASSERT_GE(now->latest - before.earliest, passed + pause - drift(passed + pause, kTimelinePpb))
+            << second;
+        ASSERT_LE(now->earliest - before.latest, passed + drift(passed, kTimelinePpb)) << second;
+      }
+    }
+  }
+}
+
+TEST(LeapWatch, ChipsThatAreSetCostNothingWhereFeedsOrOtherChipsExcludeAPause) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Guests mine(seed, seed <= 3 ? 2 : 0);
+    mine.leap(seed <= 3 ? mine.chips.size() : 2, 20 * kSecond, true);
+    mine.expect_no_loss_of_time();
+  }
+}
+
+TEST(LeapWatch, OneFaultyChipCostsNothingButTwoThatLeapOffTheirDatesShowAPause) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    Guests mine(seed, seed <= 2 ? 2 : 0);
+    mine.leap(1, 5 * kSecond, false);
+    mine.expect_no_loss_of_time();
+    EXPECT_EQ(mine.chips[0].paused, false);
+    mine.leap(2, 5 * kSecond, false);
+    mine.room.run(2 * kSecond);
+    EXPECT_EQ(mine.chips[0].paused, true);
+    EXPECT_FALSE(mine.room.answer(1).interval);
+  }
+}
+
+TEST(LeapWatch, NothingExcludesAPauseBehindACut) {
+  for (const bool onto_date : {false, true}) {
+    Guests mine(2, 0);
+    mine.room.nodes[0].cut_off = true;
+    mine.leap(1, 10 * kSecond, onto_date);
+    mine.room.run(7 * kSecond);
+    EXPECT_EQ(mine.chips[0].paused, true);
+    EXPECT_FALSE(mine.room.answer(0).interval);
+  }
+}
+
+}  // namespace
+}  // namespace meshtime
