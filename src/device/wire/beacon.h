@@ -86,7 +86,9 @@ struct BeaconExtra {
     feed_source = 2,
     paused = 3,
     earlier_era = 4,
-    ceiling = 5
+    ceiling = 5,
+    leap = 6,
+    shared_feed = 7
   };
   Kind kind = dense_trails;
   Bytes body;
