@@ -32,8 +32,9 @@ def case(folder: Path) -> None:
     until(lambda: "shot" in archived(mine.archives[0]), "the upload")
     mine.stop()
     text("collect", archive, *mine.archives.values())
-    _, ids, warning = timeline(archive, "--from", made.earliest_ns - 10**9, "--to", made.latest_ns)
+    code, ids, warning = timeline(archive, "--from", made.earliest_ns - 10**9, "--to", made.latest_ns)
     assert ids
+    require(code == 1, "the timeline is called whole, though the new unit's archive was never read")
     require("ends before the rest" in warning, f"the timeline does not say that the new unit is unread: {warning}")
     text("collect", archive, new)
     require(ask("audit", archive)["sound"], f"with every archive: {text('audit', archive)}")
