@@ -5,7 +5,6 @@
 #include <set>
 
 #include <sodium.h>
-#include "archive/mount_note.h"
 #include "collect_sources.h"
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
@@ -145,6 +144,7 @@ class Collection {
       throw BadInput("--keep-days needs an archive that is no gateway's");
     archive_.keep_roster(given_roster(arguments));
     archive_.prepare_to_add();
+    if (arguments.has("--free") || arguments.has("--keep-days")) identity_ = Archive::keeper_at(archive_.path()).identity;
     if (!archive_.is_large() ||
         std::ranges::any_of(sources_, [&](const auto& each) { return is_a_backup(each); }))
       archive_.check_files(jobs_of(arguments));
@@ -313,14 +313,19 @@ class Collection {
     if (!taken.back().problem.empty()) throw BadInput(taken.back().problem);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
     if (other && other->is_a_gateways() && arguments_.has("--keep-days")) {
-      require_mounted(other->path() / ".collector");
+      require_admitted(other->store().folder() / archive::kKeepersFile, other->store().folder());
       retired_ += relieve(intake_, *other, days_to_keep(arguments_)).segments;
     }
   }
 
-  void require_mounted(const fs::path& stem_of_note) const {
-    if (const std::string doubt = archive::doubt_of_mount(archive_.path(), stem_of_note); !doubt.empty())
-      throw BadInput("it was read, but gives nothing up, as " + doubt);
+  /// `note` is where the giver of the records in `folder` remembers its keepers.
+  void require_admitted(const fs::path& note, const fs::path& folder) {
+    const std::lock_guard lock(mutex_);
+    const archive::Keeper keeper = Archive::keeper_at(archive_.path());
+    const std::string objection = keeper.identity == identity_ ? archive::Keepers(note).admit(keeper, folder)
+                                                               : "another folder has taken its place";
+    if (!objection.empty())
+      throw BadInput(fmt::format("it was read, but gives nothing up to {}, as {}", archive_.path().string(), objection));
   }
 
   void take_seals(const Archive& other, bool same_history) {
@@ -364,12 +369,15 @@ class Collection {
     });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
-    require_mounted(given_key_file(arguments_));
-    const Freed freed = device.free(safe, archive_);
+    require_admitted(given_key_file(arguments_) += ".keepers", source);
+    const Freed freed = device.free(safe, archive_, arguments_.has("--free-unsent"));
     acknowledged_ += freed.spans;
     kept_ += freed.kept;
     const std::lock_guard lock(mutex_);
     unsent_.insert(freed.unsent.begin(), freed.unsent.end());
+    if (freed.is_short_of_room)
+      throw BadInput("it is still short of room, as it keeps stamps that have yet to reach a gateway. Mend its way "
+                     "to one, or add --free-unsent");
   }
 
   void show() const {
@@ -431,6 +439,7 @@ class Collection {
   std::vector<fs::path> sources_;
   std::set<std::string> passed_over_;
   bool is_new_;
+  std::uint64_t identity_ = 0;  ///< The archive's, if anything may be given up to it.
   std::set<fs::path> forked_;
   std::map<fs::path, TakenRoster> rosters_;
   std::vector<std::string> failures_;  ///< For each source; empty while it has none.
@@ -447,6 +456,7 @@ class Collection {
 
 int collect(const Arguments& arguments) {
   if (arguments.has("--free") && !arguments.has("--key")) throw BadInput("--free needs a collector's --key");
+  if (arguments.has("--free-unsent") && !arguments.has("--free")) throw BadInput("--free-unsent needs --free");
   const SourceSearch found = find_sources(arguments);
   ensure_archive(arguments, found.sources);
   return Collection(arguments, found).run();
@@ -466,6 +476,10 @@ void add_collect_command(Commands& commands) {
                    // the archive becomes the last copy. Use it once the archive is on a disk that is backed
                    // up. See journal/switches-off-by-default.md.
                    {"--free", Parameter::flag, "Let running devices free the space of what is now archived"},
+                   // It lets a device that is cut off go on stamping. Off, as those stamps then miss the
+                   // stream. Use it where no gateway will be reached before the disk is full. See
+                   // journal/archive/giving-up-a-copy.md.
+                   {"--free-unsent", Parameter::flag, "With --free: where room is short, also what no gateway has yet"},
                    // It bounds a gateway's disk. Off, as this archive becomes the last copy of what is older.
                    // Use it once this archive is backed up. See journal/archive/retention.md.
                    {"--keep-days", Parameter::optional,

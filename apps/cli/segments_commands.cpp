@@ -62,12 +62,29 @@ int show(const Arguments& arguments, const char* label, const Retired& done) {
   return kYes;
 }
 
-int retire_segments(const Arguments& arguments) {
-  const fs::path folder = fs::weakly_canonical(fs::absolute(arguments.text("FOLDER")));
+fs::path folder_to_write(const Arguments& arguments) {
+  fs::path folder = fs::weakly_canonical(fs::absolute(arguments.text("FOLDER")));
   if (Archive::owns(folder))
     throw BadInput(fmt::format("cannot write {}: it is part of an archive", folder.string()));
+  return folder;
+}
+
+int retire_segments(const Arguments& arguments) {
+  const fs::path folder = folder_to_write(arguments);
   const Archive archive = open_archive(arguments, "ARCHIVE");
   return show(arguments, "Retired", retire_to(archive, days_to_keep(arguments), folder));
+}
+
+int confirm_folder(const Arguments& arguments) {
+  const fs::path folder = folder_to_write(arguments);
+  const bool is_archive = Archive::exists(folder);
+  archive::confirm(folder, is_archive ? folder / kSegmentsFolder : folder);
+  if (arguments.json()) {
+    print(Json::object().set("confirmed", is_archive ? "archive" : "shelf"));
+  } else {
+    print_line(fmt::format("Records may now be given up to this {}", is_archive ? "archive" : "shelf"));
+  }
+  return kYes;
 }
 
 int attach_segments(const Arguments& arguments) {
@@ -97,6 +114,10 @@ void add_segments_commands(Commands& commands) {
                    {"FOLDER", Parameter::required, "Where to put them"},
                    {"--keep-days", Parameter::required, "Keep those that were closed in this many days"}}),
        retire_segments});
+  commands.push_back({"segments confirm",
+                      "Say that an archive or a shelf is on the disk that is meant, so that records may be given up to it",
+                      {{"FOLDER", Parameter::required, "An archive's folder, or a shelf"}},
+                      confirm_folder});
   commands.push_back(
       {"segments attach", "Copy retired segments back",
        with_trust({folder,

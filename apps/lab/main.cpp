@@ -64,6 +64,8 @@ int run_command(int argc, char** argv) {
 }  // namespace meshtime::lab
 
 int main(int argc, char** argv) {
+  // An emulated mine may be kept in memory.
+  setenv("MESHTIME_TRIAL", "1", 0);  // NOLINT(concurrency-mt-unsafe): there is no other thread yet.
   try {
     return meshtime::lab::run_command(argc, argv);
   } catch (const std::exception& error) {

@@ -96,16 +96,6 @@ std::uint64_t ended_before(const Scan& found, std::uint64_t from, std::uint64_t 
   return ended;
 }
 
-void write_at(const Descriptor& file, const fs::path& path, ByteView bytes, std::uint64_t offset) {
-  while (!bytes.empty()) {
-    const ssize_t written = pwrite64(file.get(), bytes.data(), bytes.size(), static_cast<off64_t>(offset));
-    if (written < 0 && errno == EINTR) continue;
-    if (written <= 0) throw_errno("cannot write " + path.string());
-    bytes = bytes.subspan(static_cast<std::size_t>(written));
-    offset += static_cast<std::uint64_t>(written);
-  }
-}
-
 void sync(const Descriptor& file, const fs::path& path) {
   if (fdatasync(file.get()) != 0) throw_errno("cannot write " + path.string());
 }

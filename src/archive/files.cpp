@@ -44,6 +44,16 @@ void write_database(const fs::path& file, const std::function<void(Database&)>& 
   database.commit();
 }
 
+void write_at(const Descriptor& file, const fs::path& path, ByteView bytes, std::uint64_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t written = pwrite64(file.get(), bytes.data(), bytes.size(), static_cast<off64_t>(offset));
+    if (written < 0 && errno == EINTR) continue;
+    if (written <= 0) throw_errno("cannot write " + path.string());
+    bytes = bytes.subspan(static_cast<std::size_t>(written));
+    offset += static_cast<std::uint64_t>(written);
+  }
+}
+
 void sync_file(const fs::path& file) {
   const Descriptor opened(open(file.c_str(), O_RDWR | O_CLOEXEC));
   if (!opened || fsync(opened.get()) != 0) throw_errno("cannot write " + file.string());

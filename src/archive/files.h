@@ -32,6 +32,8 @@ Descriptor lock_within(const std::filesystem::path& file, std::chrono::milliseco
 
 /// Makes a new one, in one commit.
 void write_database(const std::filesystem::path& file, const std::function<void(Database&)>& fill);
+/// `path` is for the error.
+void write_at(const Descriptor& file, const std::filesystem::path& path, ByteView bytes, std::uint64_t offset);
 void sync_file(const std::filesystem::path& file);
 /// The same for a file or folder that another program wrote, and may have removed since.
 void sync_if_there(const std::filesystem::path& path);

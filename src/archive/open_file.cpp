@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "archive/commit_log.h"
-#include "archive/draft.h"
 #include "archive/old_open_file.h"
+#include "archive/reserve.h"
 #include "common/base/text.h"
-#include "host/os/files.h"
+#include "host/os/entropy.h"
 
 namespace meshtime::archive {
 namespace {
@@ -47,11 +47,9 @@ Bytes Parcel::stored() const {
   return out.take();
 }
 
-fs::path OpenFile::create(const fs::path& folder, std::uint64_t first) {
+fs::path OpenFile::create(const fs::path& folder, std::uint64_t first, bool for_retiring) {
   fs::path path = folder / fmt::format("{:012x}-{:016x}{}", first, random_word(), kEnding);
-  const Draft draft(folder / "draft");
-  publish_file(draft.path(), CommitLog::empty(path), Publish::new_secret);
-  rename_durably(draft.path(), path);
+  publish_with_reserve(for_retiring ? folder : fs::path(), path, CommitLog::empty(path), true);
   return path;
 }
 

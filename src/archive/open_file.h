@@ -47,8 +47,9 @@ class OpenFile {
     [[nodiscard]] bool takes_more() const { return !torn && !damaged && !is_old; }
   };
 
-  /// Makes an empty one, for what comes after `first` items, and gives its path.
-  static std::filesystem::path create(const std::filesystem::path& folder, std::uint64_t first);
+  /// Makes an empty one, for what comes after `first` items, and gives its path. One that is
+  /// `for_retiring` may come from the reserve.
+  static std::filesystem::path create(const std::filesystem::path& folder, std::uint64_t first, bool for_retiring = false);
   /// Absent if that is no such file's name.
   static std::optional<std::uint64_t> first_in(const std::string& name);
   /// It has taken no parcel yet.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/volume.h"
+#include "host/os/medium.h"
 
 namespace meshtime::archive {
 namespace {
@@ -14,6 +15,10 @@ SnapshotPtr files_for(Upkeep& upkeep, const Places& places) {
   for (auto segment : now->segments) {
     if (!segment->bears_on(places)) continue;
     if (segment->is_retired()) {
+      // Its shelf may have been moved since.
+      if (const std::filesystem::path shelf = segment->shelf();
+          shelf.empty() || (is_in_memory(shelf) && !is_in_memory(segment->file(kListEnding))))
+        continue;
       segment = segment->shelved();
       segment->make_durable();
       segment->forget_pages();

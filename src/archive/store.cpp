@@ -232,14 +232,14 @@ Store::Alone Store::lock() {
   return alone;
 }
 
-SnapshotPtr Store::begin_file(const Snapshot& now, bool is_cut) {
+SnapshotPtr Store::begin_file(const Snapshot& now, bool is_cut, bool for_retiring) {
   options_.before_new_file();
   // If the end is lost, nothing says how much that was. One count is left out, so every follower meets a
   // loss.
   const bool has_its_end = std::ranges::any_of(now.opens, [&](const Snapshot::Open& each) {
     return each.condition.end == now.count() && !each.condition.damaged;
   });
-  OpenFile::create(folder_, now.count() + (has_its_end && !is_cut ? 0 : 1));
+  OpenFile::create(folder_, now.count() + (has_its_end && !is_cut ? 0 : 1), for_retiring);
   for (const auto& [file, condition] : now.opens) {
     if (condition.bytes > 0 || condition.damaged || file->first() != now.count()) continue;
     for (const fs::path& empty : {file->path(), journal_of(file->path())}) fs::remove(empty);
@@ -285,10 +285,19 @@ Items Store::add(Items items, SnapshotPtr* after) {
 }
 
 void Store::repeat(Items items) {
+  if (items.empty()) return;
   settle(items);
   const Alone alone = lock();
-  writable();
-  append(items, true);
+  constexpr int kMostTries = 3;
+  for (int tries = 1;; ++tries) {
+    try {
+      // A new file may still be had where there is no room to add to it. Its failure then frees it.
+      tries == 1 ? writable() : begin_file(*durable(), false, true);
+      return append(items, true);
+    } catch (const std::runtime_error&) {
+      if (tries == kMostTries) throw;
+    }
+  }
 }
 
 void Store::move_out(Items items, const Segments& from) {

@@ -39,7 +39,7 @@ class Store {
   /// Adds, in one commit, those that it lacks, and returns them. On return they are durable, as is all that
   /// `after` holds.
   Items add(Items items, SnapshotPtr* after = nullptr);
-  /// Adds them though it has them, as their segment is about to be retired.
+  /// Adds them though it has them, as their segment is about to be retired. It works on a full disk.
   void repeat(Items items);
   /// Adds those that it has only in these segments, which are about to lose them.
   void move_out(Items items, const Segments& from);
@@ -75,7 +75,7 @@ class Store {
   SnapshotPtr writable();
   /// After `writable`.
   void append(const Items& items, bool repeats);
-  SnapshotPtr begin_file(const Snapshot& now, bool is_cut = false);
+  SnapshotPtr begin_file(const Snapshot& now, bool is_cut = false, bool for_retiring = false);
 
   std::filesystem::path folder_;
   Options options_;

@@ -11,6 +11,7 @@
 #include "common/crypto/remembering.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
+#include "host/os/medium.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
@@ -178,7 +179,7 @@ bool is_half_made(const fs::path& folder) {
     if (part.stem() == kSegmentsFolder) return files_in(part).size() <= 2;
     const bool draft = part.extension().string().size() == std::string_view(".XXXXXX").size();
     const fs::path name = draft ? part.stem() : part.filename();
-    return name == kRosterFile || name == kMarkFile || is_litter(part);
+    return name == kRosterFile || name == kMarkFile ||  is_litter(part);
   };
   return (fs::exists(folder / kNotesFolder) || has_logs(folder)) &&
          std::all_of(fs::directory_iterator(folder), {}, is_own);
@@ -306,8 +307,10 @@ bool Archive::owns(const fs::path& file) {
   return false;
 }
 
-void Archive::create(const fs::path& path, const Roster& roster) {
+void Archive::create(const fs::path& path, const Roster& roster, bool is_meant) {
   if (exists(path)) return;
+  require_lasting(path);
+  const bool is_doubted = !is_meant && is_under_bare_folder(path);
   // The folder of notes comes first, so that a creation that was cut short can be told from a stranger's
   // folder.
   if (!is_vacant(path) && !is_half_made(path) && !exists(path))
@@ -317,9 +320,12 @@ void Archive::create(const fs::path& path, const Roster& roster) {
   change_mode(path, fs::perms::owner_all);
   make_folder(path / kNotesFolder, Owner::of_parent);
   archive::Store::create(path / kSegmentsFolder);
+  archive::give_identity(path, path / kSegmentsFolder, is_doubted ? archive::Trust::doubted : archive::Trust::plain);
   save_roster(path / kRosterFile, roster);
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }
+
+archive::Keeper Archive::keeper_at(const fs::path& path) { return archive::identify(path, path / kSegmentsFolder); }
 
 void Archive::show_shelves() {
   if (excerpt_ || snapshot()->retired().empty()) return;
@@ -535,7 +541,8 @@ archive::Store& Archive::store() const {
 void Archive::upgrade() const { store().options().before_new_file(); }
 
 void Archive::prepare_to_add(const std::function<void()>& step) {
-  if (!has_logs(folder())) note_loss("its folder of logs was gone");
+  require_lasting(folder() / kSegmentsFolder);
+  if (!has_logs(path_)) note_loss("its folder of logs was gone");
   if (is_behind_its_sources()) note_loss("it ended before its list of sources did");
   if (is_behind_its_sources() || is_short(*this)) store().give_up_end();
   listed_count_ = 0;

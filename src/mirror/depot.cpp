@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <fstream>
-
 #include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -36,13 +34,6 @@ class Turns {
 
 struct GivenUp : std::exception {};
 
-/// An archive that is restored, or begun again, is still the same mirror's.
-std::uint64_t place_of(const std::filesystem::path& archive) {
-  std::string host;
-  std::ifstream("/etc/machine-id") >> host;
-  return Reader(sha256(bytes_of(host + canonical(archive).string()))).word<std::uint64_t>() | kOwnPlace;
-}
-
 std::string digest_of(const archive::Places& places) {
   Writer out;
   for (const auto& [log, seqs] : places) {
@@ -57,7 +48,7 @@ std::string source_name(DeviceId gateway) { return fmt::format("{}{}", kGatewayS
 }  // namespace
 
 Depot::Depot(const std::filesystem::path& path, std::size_t threads)
-    : archive_(path), place_(place_of(path)), threads_(static_cast<std::ptrdiff_t>(threads)) {
+    : archive_(path), threads_(static_cast<std::ptrdiff_t>(threads)) {
   if (exists(archive_.folder() / inquiry::kGatewayFile))
     throw BadInput(path.string() + " is a gateway's archive: a mirror needs one of its own");
   archive_.upgrade();
@@ -65,9 +56,10 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
   if (!lock_)
     throw BadInput(
         fmt::format("another mirror is filling {}: give each an archive of its own", path.string()));
-  if (was_begun_by_0_5(archive_)) place_ &= ~kOwnPlace;
+  const bool is_of_0_5 = was_begun_by_0_5(archive_);
   intake_.tidies = false;
   archive_.prepare_to_add();
+  place_ = is_of_0_5 ? keeper().line & ~kOwnPlace : keeper().line | kOwnPlace;
   archive_.upkeep().mend();
   archive_.add({});
   lock_mark_ = archive::FileMark::of(path / inquiry::kMirrorLock);
@@ -140,14 +132,9 @@ std::optional<Address> Depot::last_address(DeviceId gateway) const try {
   return std::nullopt;
 }
 
-void Depot::remark(std::string text) {
-  const std::lock_guard lock(mutex_);
-  remarks_.push_back(std::move(text));
-}
-
 Standing Depot::standing() const {
   const std::lock_guard lock(mutex_);
-  std::vector<std::string> remarks = remarks_;
+  std::vector<std::string> remarks;
   if (!trouble_.empty()) remarks.push_back(trouble_);
   return {.roster = roster_,
           .remarks = std::move(remarks),

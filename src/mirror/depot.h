@@ -46,6 +46,7 @@ class Depot {
 
   /// See `Ask`.
   [[nodiscard]] std::uint64_t place() const { return place_; }
+  [[nodiscard]] archive::Keeper keeper() const { return inquiry::Archive::keeper_at(archive_.path()); }
   [[nodiscard]] RosterPtr roster() const;
   /// Takes an untrusted file, if it is a later version of the mine's.
   void keep_roster(Bytes file, std::optional<DeviceId> gateway = std::nullopt);
@@ -53,8 +54,6 @@ class Depot {
   [[nodiscard]] std::vector<DeviceId> gateways() const;
   [[nodiscard]] std::optional<DeviceId> gateway_with(const PublicKey& key) const;
   [[nodiscard]] std::optional<Address> last_address(DeviceId gateway) const;
-  /// It stands from now on.
-  void remark(std::string text);
   /// With nothing of any one gateway.
   [[nodiscard]] Standing standing() const;
 
@@ -90,7 +89,7 @@ class Depot {
   void require_same_history(const std::string& source) const;
 
   inquiry::Archive archive_;
-  std::uint64_t place_;
+  std::uint64_t place_ = 0;
   Descriptor lock_;
   archive::FileMark lock_mark_;
   std::uint64_t scars_ = 0;
@@ -108,7 +107,6 @@ class Depot {
   std::map<std::string, RosterPtr> parted_;  ///< By source, the last roster that was of another history.
   Progress progress_;
   std::string trouble_;
-  std::vector<std::string> remarks_;
 
   Progress saved_;  ///< Only `keep_up` uses it.
 };

@@ -17,6 +17,7 @@ constexpr unsigned kRelieves = 2;
 constexpr unsigned kHoldsRetired = 4;
 constexpr unsigned kProves = 8;
 constexpr unsigned kWantsTries = 16;
+constexpr unsigned kNamesKeeper = 32;
 constexpr std::size_t kMostWordsBytes = 500;
 
 Writer start(const archive::Cursor& cursor, unsigned flags) {
@@ -46,13 +47,14 @@ void require_sound(const Reader& in) {
 Bytes encode(const Ask& ask) {
   Writer out = start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
                                     (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0) |
-                                    (ask.wants_tries ? kWantsTries : 0));
+                                    (ask.wants_tries ? kWantsTries : 0) | (ask.keeper ? kNamesKeeper : 0));
   out.varint(ask.roster_version);
   out.raw(ask.roster_head);
   if (ask.proves) {
     out.natural(ask.date_s);
     out.word(ask.place);
   }
+  if (ask.keeper) write_keeper(out, *ask.keeper);
   return out.take();
 }
 
@@ -71,6 +73,7 @@ Ask decode_ask(ByteView bytes) {
     ask.date_s = in.natural(INT64_MAX / kSecond);
     ask.place = in.word<std::uint64_t>();
   }
+  if ((flags & kNamesKeeper) != 0) ask.keeper = archive::read_keeper(in);
   require_sound(in);
   return ask;
 }

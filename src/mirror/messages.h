@@ -1,6 +1,7 @@
 // What a mirror asks of a gateway, and what it gets. The bytes are in docs/formats-gateways.md.
 #pragma once
 
+#include "archive/keeper.h"
 #include "archive/segment.h"
 #include "common/base/time.h"
 
@@ -12,6 +13,9 @@ inline constexpr std::size_t kMostItems = 100'000;
 /// This bit of a place is clear if version 0.5, which named none, began to fill that archive.
 inline constexpr std::uint64_t kOwnPlace = 1;
 
+/// Begins a `Haul::problem` that is about the mirror's archive or key.
+inline constexpr std::string_view kGivesNothingUp = "gives nothing up to this archive, as ";
+
 struct Ask {
   archive::Cursor after;
   std::uint32_t roster_version = 0;
@@ -22,9 +26,10 @@ struct Ask {
   bool holds_retired = false;  ///< With that: it has read back all that the last answer listed.
   bool proves = true;          ///< By archive/proof.h, as version 0.5 did not.
   std::int64_t date_s = 0;     ///< Its host's, if it proves.
-  /// The same, which of its key's archives it fills. That stands for a host and a path.
+  /// The same, which of its key's archives it fills. That is its `Keeper::line`.
   std::uint64_t place = 0;
   bool wants_tries = false;  ///< Of the retired segments that the news passes over.
+  std::optional<archive::Keeper> keeper;  ///< In a relief. Version 0.6 did not say.
 };
 
 struct Haul {

@@ -6,7 +6,6 @@
 #include <future>
 #include <thread>
 
-#include "archive/mount_note.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/roster/signed_roster.h"
@@ -25,6 +24,8 @@ constexpr std::chrono::milliseconds kTendEvery{50};
 constexpr std::chrono::seconds kCallAgainAfter{1};
 constexpr Nanos kRelieveEvery = 3600 * kSecond;
 
+/// For an operator who has put right what the gateway objects to.
+constexpr Nanos kAskAgainAfter = 10 * kSecond;
 constexpr Nanos kRelieveAgainAfter = 600 * kSecond;
 
 struct Refused : std::runtime_error {
@@ -72,13 +73,14 @@ class Reliever {
                     kRelieveAgainAfter);
       lacks_retired_ = lacks_retired_ || !ask.holds_retired;
     }
+    ask.keeper = depot_.keeper();
     Haul haul = exchange(channel_, ask);
     depot_.keep_roster(std::move(haul.roster), gateway_);
     if (haul.at_end) {
       if (std::exchange(lacks_retired_, false) && haul.problem.empty())
         haul.problem =
             "has retired records that this archive lacks or cannot read back, so devices keep them";
-      return rest(haul.problem, kRelieveEvery);
+      return rest(haul.problem, haul.problem.starts_with(kGivesNothingUp) ? kAskAgainAfter : kRelieveEvery);
     }
     is_for_packs_ = haul.retired.empty() || !haul.packs.empty();
     proof_ = std::async(std::launch::async, [this, part = std::move(haul)] {
@@ -298,10 +300,7 @@ RosterPtr ask_for_roster(const std::vector<Address>& seeds, const KeyPair& key) 
 
 namespace {
 
-Standing run_once(Plan plan, Depot& depot, const std::function<bool(const Standing&)>& go_on) {
-  const std::string doubt = archive::doubt_of_mount(plan.archive, plan.key_file);
-  if (!doubt.empty() && std::exchange(plan.relieves, false))
-    depot.remark("no gateway is relieved, as " + doubt);
+Standing run_once(const Plan& plan, Depot& depot, const std::function<bool(const Standing&)>& go_on) {
   Standing standing;
   {
     Switchboard switchboard(plan, depot);

@@ -69,11 +69,7 @@ class Session {
 
   /// Its failure, as on a full disk, must not stop the news.
   Haul relieve(const Ask& ask) try {
-    if (!senior_)
-      senior_.emplace(slowest_senior(*archive_, *device_.roster, {channel_.peer(), ask.place}, ask.date_s));
-    Haul haul = relief_.answer(*archive_, ask, *senior_);
-    if (haul.at_end) senior_.reset();
-    return haul;
+    return relief_.answer(*archive_, *device_.roster, channel_.peer(), ask);
   } catch (const std::runtime_error& error) {
     relief_ = {};
     return {.at_end = true, .problem = std::string("cannot be relieved: ") + error.what()};
@@ -121,7 +117,6 @@ class Session {
   RangeSet retired_;  ///< As last told.
   Digest sent_head_{};
   Relief relief_;
-  std::optional<std::optional<Senior>> senior_;  ///< For this pass of that.
   std::optional<std::uint64_t> noted_;
   HostTime note_at_;
   std::string addresses_;  ///< As last sent.

@@ -12,8 +12,8 @@ namespace meshtime::mirror {
 /// The gateway's end, for one connection.
 class Relief {
  public:
-  /// `senior` has yet to take what came after its count. See mirror/seniority.h.
-  Haul answer(const inquiry::Archive& archive, const Ask& ask, const std::optional<Senior>& senior);
+  /// `key` is the mirror's, which is a collector's in the roster.
+  Haul answer(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key, const Ask& ask);
 
  private:
   Haul next_part();
@@ -24,6 +24,8 @@ class Relief {
   std::optional<Bytes> next_key_;                    ///< Absent once all of it is sent.
   std::set<std::string> sent_;                       ///< In this pass, as are those
   std::set<std::string> listed_;                     ///< whose places were.
+  std::optional<std::uint64_t> keeper_;  ///< The identity of the archive that this pass is for.
+  std::optional<Senior> senior_;  ///< It has yet to take what came after its count.
   std::string problem_;
   HostTime lapses_at_;
 };

@@ -19,8 +19,9 @@ struct MirrorId {
 /// It throws nothing, as the news must go on when the disk is full.
 void note_mirror(const inquiry::Archive& archive, const Roster& roster, const MirrorId& mirror,
                  std::uint64_t count);
-/// Of the mirrors in service that began before this one, that which is furthest behind.
+/// Of the mirrors in service that began before this one, that which is furthest behind. One that
+/// `is_confirmed` waits for no other of its own key.
 std::optional<Senior> slowest_senior(const inquiry::Archive& archive, const Roster& roster,
-                                     const MirrorId& mirror, std::int64_t its_date_s);
+                                     const MirrorId& mirror, std::int64_t its_date_s, bool is_confirmed);
 
 }  // namespace meshtime::mirror

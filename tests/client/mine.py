@@ -29,6 +29,8 @@ PROGRESS = re.compile(r"^(\d+ records verified|\d+ devices, \d+ notes|\d+ of \d+
                       r"|cataloguing what is new)\n", re.MULTILINE)
 # The programs give no UTC once their list of leap seconds has run out.
 os.environ["MESHTIME_LEAP_LIST"] = str(Path(__file__).with_name("leap-seconds.list"))
+# Small disks are made in memory, and so is /tmp on some hosts.
+os.environ["MESHTIME_TRIAL"] = "1"
 
 
 def run(*words: object, stdin: str = "",

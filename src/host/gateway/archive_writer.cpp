@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <fstream>
 #include <set>
 
-#include "archive/mount_note.h"
+#include "common/base/text.h"
 #include "device/log/gateway/second_archive.h"
 #include "inquiry/intake/readings.h"
 
@@ -38,16 +39,21 @@ void take_turn(std::vector<ArchiveBatch>& waiting, std::vector<ArchiveBatch>& tu
   }
 }
 
+/// Another path in its settings means another archive.
+archive::Keepers keepers_in(const std::filesystem::path& note, const std::filesystem::path& archive) {
+  return archive::Keepers(note, to_hex(sha256(bytes_of(archive.string()))).substr(0, 16));
+}
+
 }  // namespace
 
-ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
-                             Platform& platform, Archived archived, std::optional<std::chrono::days> keep)
+ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::path note, Port& port,
+                             Platform& platform, Archived archived, std::optional<inquiry::Retention> keep)
     : path_(std::move(archive)),
-      mount_note_(std::move(mount_note)),
+      note_(std::move(note)),
       port_(port),
       platform_(platform),
       archived_(std::move(archived)),
-      keep_(keep),
+      keep_(std::move(keep)),
       roster_(port.device().roster()),
       thread_([this, self = port.report().device] { work(self); }) {
   port.watch(mailbox_.fd(), [this] { mailbox_.run(); });
@@ -83,7 +89,7 @@ void ArchiveWriter::keep_up() {
     // Either may be the cure for what stops the other.
     for (const bool retires : {true, false}) {
       try {
-        if (retires && keep_) KeptArchive::retire_released(path_, *keep_, step);
+        if (retires && keep_) KeptArchive::retire_released(path_, keep_->age, step);
         if (!retires && archive) archive->keep_up(step, keep_);
       } catch (const std::runtime_error& error) {
         problem = error.what();
@@ -140,21 +146,26 @@ void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHol
   });
 }
 
+void ArchiveWriter::require_own(bool exists) const {
+  std::string doubt = keepers_in(note_, path_).doubt_of(inquiry::Archive::keeper_at(path_));
+  // The note of version 0.6 begins with the path at which it had an archive.
+  if (std::string line; !exists && std::getline(std::ifstream(note_), line) && line == path_.string())
+    doubt = "it is gone, and its disk perhaps is not mounted";
+  if (doubt.empty()) return;
+  throw std::runtime_error(fmt::format("{} is not used, as {}. To go on with what is there, delete {}", path_.string(), doubt, note_.string()));
+}
+
 void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source) {
   const bool exists = inquiry::Archive::exists(path_);
-  if (archive::is_unmounted(path_, exists, mount_note_)) {
-    throw std::runtime_error(
-        fmt::format("the disk of {} is not mounted. To begin a new archive without it, delete {}",
-                    path_.string(), mount_note_.string()));
-  }
+  if (!note_.empty()) require_own(exists);
   if (!exists && opened_ && std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
     throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
-  const auto owner = mount_note_.empty() ? std::nullopt : std::optional(self);
+  const auto owner = note_.empty() ? std::nullopt : std::optional(self);
   archive_ = std::make_shared<KeptArchive>(path_, roster, owner, source, [this] {
     progress_ = host_now();
     require_running();
   });
-  if (!mount_note_.empty()) archive::note_mount(path_, mount_note_);
+  if (!note_.empty()) keepers_in(note_, path_).remember(inquiry::Archive::keeper_at(path_));
   opened_ = true;
 }
 

@@ -23,12 +23,12 @@ class ArchiveWriter {
   /// Hears of each batch once it is durable.
   using Archived = std::function<void(const ArchiveBatch&)>;
 
-  /// Makes the archive if there is none. `mount_note`, if given, is a file of the gateway's own in which it
-  /// remembers where the archive's file system was mounted. Emulated gateways have none, and only they may
+  /// Makes the archive if there is none. `note`, if given, is a file of the gateway's own in which it
+  /// remembers which archive is its own, and on which disk. Emulated gateways have none, and only they may
   /// share an archive. Nothing is called once `port` is gone.
-  ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
+  ArchiveWriter(std::filesystem::path archive, std::filesystem::path note, Port& port,
                 Platform& platform, Archived archived = {},
-                std::optional<std::chrono::days> keep = std::nullopt);
+                std::optional<inquiry::Retention> keep = std::nullopt);
   ~ArchiveWriter();
   ArchiveWriter(const ArchiveWriter&) = delete;
   ArchiveWriter& operator=(const ArchiveWriter&) = delete;
@@ -48,6 +48,8 @@ class ArchiveWriter {
   /// A second thread closes, merges and scrubs, which may take minutes.
   void keep_up();
   void require_running();
+  /// Throws unless that is its own archive, or may take its place.
+  void require_own(bool exists) const;
   void open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source);
   /// Tells the device, and the log, how the archive stands.
   void tell(bool up, const std::string& problem);
@@ -58,11 +60,11 @@ class ArchiveWriter {
   void answer(std::vector<ArchiveBatch> batches, std::vector<LogHolding> holdings);
 
   std::filesystem::path path_;
-  std::filesystem::path mount_note_;
+  std::filesystem::path note_;
   Port& port_;
   Platform& platform_;
   Archived archived_;
-  std::optional<std::chrono::days> keep_;
+  std::optional<inquiry::Retention> keep_;
   bool up_ = false;   ///< As the thread last told,
   std::string told_;  ///< with this problem.
   bool stalled_ = false;

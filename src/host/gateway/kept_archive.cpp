@@ -11,7 +11,6 @@
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "inquiry/intake/readings.h"
-#include "inquiry/intake/retention.h"
 #include "inquiry/intake/retirement.h"
 
 namespace meshtime {
@@ -69,7 +68,7 @@ std::optional<DeviceId> claimant_in(const std::string& claim, DeviceId self, con
 }
 
 const fs::path& prepared(const fs::path& path, const Roster& roster) {
-  inquiry::Archive::create(path, roster);
+  inquiry::Archive::create(path, roster, true);
   return path;
 }
 
@@ -259,7 +258,7 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
   }
 }
 
-void KeptArchive::keep_up(const Step& step, std::optional<std::chrono::days> keep) {
+void KeptArchive::keep_up(const Step& step, const std::optional<inquiry::Retention>& keep) {
   require_same();
   inquiry::set_retention(archive_, keep);
   archive_.tidy(step);

@@ -7,6 +7,7 @@
 #include "archive/holdings.h"
 #include "host/gateway/rations.h"
 #include "inquiry/intake/kept_heads.h"
+#include "inquiry/intake/retention.h"
 
 namespace meshtime {
 
@@ -27,7 +28,7 @@ class KeptArchive {
   std::vector<LogHolding> take(const std::vector<ArchiveBatch>& batches, const RosterPtr& roster);
   /// Closes and merges files, and now and then reads one through from the disk. Mirrors may release older
   /// ones than `keep`.
-  void keep_up(const Step& step, std::optional<std::chrono::days> keep = std::nullopt);
+  void keep_up(const Step& step, const std::optional<inquiry::Retention>& keep = std::nullopt);
   /// Retires those. It needs no object, as none can be had while the disk is full.
   static void retire_released(const std::filesystem::path& path, std::chrono::days keep, const Step& step);
 

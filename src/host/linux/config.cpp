@@ -129,13 +129,15 @@ void read_peers(const Section& section, std::uint16_t port, std::size_t most, au
 GatewayConfig read_gateway(const std::optional<Section>& gateway, const std::filesystem::path& folder) {
   GatewayConfig config{.stated = gateway.has_value(),
                        .archive = folder / "archive",
-                       .mount_note = folder / "archive-mount",
+                       .note = folder / "archive-mount",
                        .folder = folder};
   if (!gateway) return config;
   if (gateway->has("archive")) config.archive = folder / gateway->text("archive");
   if (gateway->has("collector_key")) config.collector_key = folder / gateway->text("collector_key");
   if (gateway->has("keep_days"))
     config.keep_days = std::chrono::days(gateway->number("keep_days", 0, 100'000, 1));
+  gateway->only_with("relieved_by", "keep_days");
+  config.relieved_by = gateway->texts("relieved_by");
   read_peers(*gateway, kGatewayPort, kMaxGateways, config);
   // So that all gateways can share one list.
   if (config.listen) std::erase(config.peers, *config.listen);
@@ -230,7 +232,7 @@ Config load_config(const std::filesystem::path& file) {
     config.ntp_listen = server->address("listen", server->text("listen"), ntp::kPort);
   }
   config.gateway = read_gateway(
-      top.section("gateway", {"archive", "collector_key", "keep_days", "listen", "peers"}), config.folder);
+      top.section("gateway", {"archive", "collector_key", "keep_days", "relieved_by", "listen", "peers"}), config.folder);
   if (const auto http = top.section("http", {"listen", "within_us"})) config.http = read_http(*http);
   return config;
 }

@@ -57,9 +57,11 @@ void GatewayService::follow_roster() {
       spdlog::warn("[gateway] has no effect until the roster lists this device as a gateway");
     return;
   }
-  if (!writer_)
-    writer_ = std::make_unique<ArchiveWriter>(config_.archive, config_.mount_note, *port_, platform_, nullptr,
-                                              config_.keep_days);
+  if (!writer_) {
+    std::optional<inquiry::Retention> keep;
+    if (config_.keep_days) keep = {*config_.keep_days, config_.relieved_by};
+    writer_ = std::make_unique<ArchiveWriter>(config_.archive, config_.note, *port_, platform_, nullptr, keep);
+  }
   look_at_ = host_now() + kRetryPeriod;
   const auto keep_trying = [this](Trouble& trouble, void (GatewayService::*step)()) {
     try {

@@ -2,7 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/statfs.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -139,6 +143,18 @@ void overwrite_file(const fs::path& file, ByteView bytes) {
 
 void rename_durably(const fs::path& from, const fs::path& to) {
   require(rename(from.c_str(), to.c_str()) == 0 && fsync(open_folder_of(to).get()) == 0, "write", to);
+}
+
+bool write_in_place(const Descriptor& file) {
+  struct statfs system {};
+  int flags = 0;
+  if (fstatfs(file.get(), &system) != 0 || static_cast<std::uint32_t>(system.f_type) != BTRFS_SUPER_MAGIC ||
+      ioctl(file.get(), FS_IOC_GETFLAGS, &flags) != 0 || (flags & FS_NOCOW_FL) != 0)
+    return true;
+  if (struct stat status{}; fstat(file.get(), &status) != 0 || status.st_size > 0) return false;
+  flags = (flags | FS_NOCOW_FL) & ~(FS_COMPR_FL | FS_NOCOMP_FL);
+  ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
+  return true;
 }
 
 std::shared_ptr<const void> lock_file(const fs::path& file) {

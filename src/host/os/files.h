@@ -60,6 +60,10 @@ void sync_folder_of(const std::filesystem::path& file);
 void overwrite_file(const std::filesystem::path& file, ByteView bytes);
 void rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
 
+/// Has a file system that copies on writing, as btrfs does, rewrite this file where it lies. That needs no
+/// room. False if it goes on copying, as only an empty file can be changed.
+bool write_in_place(const Descriptor& file);
+
 /// Waits until no other holder has the lock on `file`, which it creates, and holds it while the result lives.
 std::shared_ptr<const void> lock_file(const std::filesystem::path& file);
 

@@ -19,7 +19,7 @@ Descriptor lock_folder(const std::filesystem::path& folder, Hold hold);
 void sync_folder(const std::filesystem::path& folder);
 
 struct DiskRoom {
-  std::uint64_t bytes = 0;  ///< That this user may take.
+  std::uint64_t bytes = 0;  ///< That any user may take. Linux does not tell how much more root may.
   bool read_only = false;
 };
 /// Absent if the folder's file system does not say.

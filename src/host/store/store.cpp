@@ -9,6 +9,7 @@
 #include <array>
 
 #include "common/base/error.h"
+#include "host/os/files.h"
 #include "host/os/folder.h"
 #include "host/store/old_formats.h"
 #include "host/store/page_sums.h"
@@ -41,6 +42,7 @@ bool is_damage(const std::runtime_error& error) {
 Descriptor open_journal(const fs::path& file) {
   Descriptor journal(open(journal_of(file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!journal) throw_errno("cannot open " + journal_of(file).string());
+  write_in_place(journal);
   return journal;
 }
 
@@ -153,7 +155,7 @@ void Store::tidy() {
   }
   if (!database_ || read_only_ || !may_rewrite_) return;
   const bool flipped = database_->has_flipped_bit();
-  if (!flipped && database_->version() == kSummedVersion) return;
+  if (!flipped && database_->version() == kSummedVersion && write_in_place(held_)) return;
   if (flipped) report_(fmt::format("a bit of {} had flipped, and nothing is lost", file_.string()));
   may_rewrite_ = attempt([&] {
                    if (database_) rewrite();

@@ -109,7 +109,7 @@ std::vector<Row> LiveSource::read(const KeyRange& range, std::vector<Bytes>& /*d
   return rows;
 }
 
-Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive) {
+Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive, bool unsent_too) {
   std::map<LogId, LogState> index;
   if (has_a_gateway(*archive.roster())) {
     scan_if_served(Table::index, [&](const LogId& log, const Row& row) {
@@ -129,7 +129,9 @@ Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive
   const auto take = [&](const Entry& entry) {
     if (!index.empty() && !delivered[entry.log].contains(entry.seq) &&
         (!entry.stamps.empty() || undigested_summary_of(entry).always)) {
-      if (can_keep || entry.is_urgent())
+      const bool would_go = !can_keep && !entry.is_urgent();
+      freed.is_short_of_room = freed.is_short_of_room || (would_go && !unsent_too);
+      if (!would_go || !unsent_too)
         return void(freed.kept += entry.log.device == device_ ? entry.stamps.size() : 0);
       freed.unsent[{entry.log, entry.seq}] = entry.stamps.size();
     }

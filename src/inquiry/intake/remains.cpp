@@ -2,12 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "archive/draft.h"
 #include "archive/reserve.h"
 #include "archive/segment_writer.h"
 #include "common/base/text.h"
 #include "common/base/wide.h"
-#include "host/os/files.h"
 #include "inquiry/custody/item_tree.h"
 #include "inquiry/names.h"
 
@@ -253,19 +251,17 @@ void leave_remains(const Archive& archive, const std::shared_ptr<const Segment>&
     for (const archive::Item& item : pack) sifter.take(item);
     step();
   }
-  const archive::Items staying = sifter.staying();
+  archive.store().repeat(sifter.staying());
   const std::vector<Row> rows = segment->rows_to_leave(shelf);
-  bool has_repeated = false;
-  archive::with_reserve(archive.store().folder(), UINT64_MAX, [&] {
-    if (!has_repeated) archive.store().repeat(staying);
-    has_repeated = true;
-    const Draft draft(archive.store().folder() / "draft");
-    archive::write_database(draft.path(), [&](Database& file) {
-      sifter.write(file);
-      for (const Row& row : rows) file.put(row);
-    });
-    rename_durably(draft.path(), segment->file(kRetiredEnding));
-  });
+  const auto fill = [&](const std::filesystem::path& draft) {
+    Database file(draft, Database::Access::draft);
+    file.begin();
+    sifter.write(file);
+    for (const Row& row : rows) file.put(row);
+    file.commit();
+    resize_file(draft, file_size(draft));  // That gives back the rest of a reserve.
+  };
+  archive::write_with_reserve(archive.store().folder(), segment->file(kRetiredEnding), UINT64_MAX, fill);
 }
 
 std::vector<Interval<MeshTime>> spans_of(const Segment& retired) {

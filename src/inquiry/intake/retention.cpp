@@ -16,7 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kRetentionFile = "keep-days";
-constexpr std::uint64_t kSpareBytes = 8 << 10;
 
 struct Moment {
   std::int64_t date_s = 0;
@@ -47,20 +46,22 @@ std::map<std::string, Moment> read_word(const fs::path& archive, Word word, std:
 
 }  // namespace
 
-void set_retention(const Archive& archive, std::optional<std::chrono::days> age) {
+void set_retention(const Archive& archive, const std::optional<Retention>& retention) {
   const fs::path file = archive.store().folder() / kRetentionFile;
-  if (retention_of(archive) == age) return;
-  if (!age) return void(fs::remove(file));
-  const std::string text = fmt::format("{}\n", age->count());
-  archive::with_reserve(file.parent_path(), kSpareBytes,
-                        [&] { publish_file(file, bytes_of(text), Publish::replace); });
+  if (retention_of(archive) == retention) return;
+  if (!retention) return void(fs::remove(file));
+  std::string text = fmt::format("{}\n", retention->age.count());
+  for (const std::string& name : retention->relievers) text += to_hex(bytes_of(name)) + '\n';
+  archive::publish_with_reserve(file.parent_path(), file, bytes_of(text));
 }
 
-std::optional<std::chrono::days> retention_of(const Archive& archive) {
+std::optional<Retention> retention_of(const Archive& archive) {
+  std::ifstream file(archive.store().folder() / kRetentionFile);
   int days = 0;
-  return std::ifstream(archive.store().folder() / kRetentionFile) >> days
-             ? std::optional(std::chrono::days(days))
-             : std::nullopt;
+  if (!(file >> days)) return std::nullopt;
+  Retention retention{std::chrono::days(days)};
+  for (std::string name; file >> name;) retention.relievers.emplace_back(as_text(from_hex(name).value_or(Bytes())));
+  return file.bad() ? std::nullopt : std::optional(std::move(retention));
 }
 
 void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment) {
@@ -69,9 +70,12 @@ void give_word(const Archive& archive, Word word, Speaker speaker, const archive
   std::string text;
   for (const auto& [name, given] : standing)
     text += fmt::format("{} {} {} {}\n", name, given.date_s, given.host, given.running_s);
-  archive::with_reserve(archive.store().folder(), text.size() + kSpareBytes, [&] {
-    publish_file(file_of(archive.path(), word), bytes_of(text), Publish::replace);
-  });
+  try {
+    // A word that is lost or garbled only lapses early, and most often this needs no room.
+    overwrite_file(file_of(archive.path(), word), bytes_of(text));
+  } catch (const std::runtime_error&) {
+    archive::publish_with_reserve(archive.store().folder(), file_of(archive.path(), word), bytes_of(text));
+  }
 }
 
 std::set<std::string> standing_word(const fs::path& archive, Word word, std::chrono::seconds longer) {

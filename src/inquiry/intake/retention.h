@@ -5,8 +5,15 @@
 
 namespace meshtime::inquiry {
 
-void set_retention(const Archive& archive, std::optional<std::chrono::days> age);
-std::optional<std::chrono::days> retention_of(const Archive& archive);
+struct Retention {
+  std::chrono::days age{};
+  /// The names of the collectors whose mirrors may have it give up what is older. With none, the first may.
+  std::vector<std::string> relievers;
+
+  friend bool operator==(const Retention&, const Retention&) = default;
+};
+void set_retention(const Archive& archive, const std::optional<Retention>& retention);
+std::optional<Retention> retention_of(const Archive& archive);
 
 /// Another archive has read a segment back from its own disk.
 enum class Word : std::uint8_t {

@@ -4,7 +4,6 @@
 
 #include "archive/draft.h"
 #include "archive/holdings.h"
-#include "archive/mount_note.h"
 #include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -115,11 +114,24 @@ Retired retire(const Archive& archive, const Retiring& how) {
 }
 
 Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::path& folder) {
-  if (const std::string doubt = archive::doubt_of_mount(folder, archive.folder() / ".shelf"); !doubt.empty())
-    throw BadInput("nothing is retired, as " + doubt);
+  const fs::path& own = archive.store().folder();
+  const archive::Keepers keepers(own / archive::kKeepersFile);
+  const auto refuse_if = [&](const std::string& objection) {
+    if (!objection.empty()) throw BadInput(fmt::format("nothing is retired to {}, as {}", folder.string(), objection));
+  };
+  // Whatever a link or a mount calls it.
+  const auto is_an_archives = [](const fs::path& file) {
+    return file.filename() == archive::kAddingLock || file.extension() == archive::OpenFile::kEnding;
+  };
+  refuse_if(std::ranges::any_of(files_in(folder), is_an_archives) ? "an archive keeps its own files there" : "");
+  refuse_if(keepers.objection_to(archive::identify(folder, folder), own));
   make_folder(folder);
+  archive::give_identity(folder, folder, archive::Trust::plain);
+  const archive::Keeper shelf = archive::identify(folder, folder);
+  refuse_if(keepers.admit(shelf, own));
   const auto copy = [&](const Segment& segment) {
-    copy_segment(segment.name(), archive.store().folder(), folder);
+    copy_segment(segment.name(), own, folder);
+    refuse_if(archive::identify(folder, folder).identity == shelf.identity ? "" : "another folder has taken its place");
   };
   return retire(archive, {.age = age, .secure = copy, .shelf = folder});
 }

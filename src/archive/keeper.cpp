@@ -1,0 +1,191 @@
+#include "archive/keeper.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "archive/files.h"
+#include "archive/reserve.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "common/crypto/crypto.h"
+#include "host/os/entropy.h"
+#include "host/os/files.h"
+#include "host/os/medium.h"
+
+namespace meshtime::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kConfirm = "If it is the one that is meant, run `meshtime segments confirm` on it";
+
+/// As it is kept in the folder.
+struct Identity {
+  std::uint64_t line = 0;
+  std::uint64_t serial = 0;
+  std::uint64_t birthmark = 0;  ///< Another one shows that the folder is a copy.
+  unsigned trust = 0;
+};
+
+std::uint64_t word_for(const std::string& text) {
+  return Reader(sha256(bytes_of(text))).word<std::uint64_t>();
+}
+
+std::string machine_id() {
+  std::string id;
+  std::ifstream("/etc/machine-id") >> id;
+  return id;
+}
+
+/// By the folder that it is made in, which two containers do not share as they share a path.
+std::uint64_t line_at(const fs::path& folder) {
+  const fs::path real = nearest_existing(folder);
+  const bool is_root = is_mount_root(real);
+  return word_for(fmt::format("{} {} {}", machine_id(), birthmark_of(is_root ? real : real.parent_path()),
+                              is_root ? "" : real.filename().string()));
+}
+
+/// Gateways have known a mirror of version 0.6 by this.
+std::uint64_t line_before_0_7(const fs::path& folder) {
+  return word_for(machine_id() + canonical(folder).string());
+}
+
+/// Absent if it is missing or damaged.
+std::optional<Identity> identity_in(const fs::path& folder) {
+  if (!exists(folder / kIdentityFile)) return std::nullopt;
+  std::ifstream file(folder / kIdentityFile);
+  Identity found;
+  if (file.is_open() && file >> found.line >> found.serial >> found.birthmark >> found.trust) return found;
+  if (!file.is_open() || file.bad()) throw_errno("cannot read " + (folder / kIdentityFile).string());
+  return std::nullopt;
+}
+
+Identity write_identity(const fs::path& folder, const fs::path& records, std::uint64_t line, Trust trust) {
+  const Identity made{line, random_word(), birthmark_of(records), static_cast<unsigned>(trust)};
+  publish_with_reserve(
+      records, folder / kIdentityFile,
+      bytes_of(fmt::format("{} {} {} {}\n", made.line, made.serial, made.birthmark, made.trust)));
+  return made;
+}
+
+struct Known {
+  std::string scope;
+  Keeper keeper;
+};
+
+/// The earliest first.
+std::vector<Known> known_in(const fs::path& note) {
+  std::vector<Known> all;
+  std::ifstream file(note);
+  for (Known next; file >> next.scope >> next.keeper.line >> next.keeper.identity >> next.keeper.volume;)
+    all.push_back(next);
+  if (file.is_open() ? file.bad() : exists(note)) throw_errno("cannot read " + note.string());
+  return all;
+}
+
+}  // namespace
+
+void write_keeper(Writer& out, const Keeper& keeper) {
+  for (const std::uint64_t word : {keeper.line, keeper.identity, keeper.birthmark, keeper.volume})
+    out.word(word);
+  out.varint(static_cast<unsigned>(keeper.trust));
+  out.varint(keeper.is_in_memory ? 1 : 0);
+}
+
+Keeper read_keeper(Reader& in) {
+  const auto word = [&] { return in.word<std::uint64_t>(); };
+  return {word(), word(), word(), word(), Trust(in.varint(static_cast<unsigned>(Trust::confirmed))),
+          in.varint(1) != 0};
+}
+
+void give_identity(const fs::path& folder, const fs::path& records, Trust trust) {
+  if (!identity_in(folder)) write_identity(folder, records, line_at(folder), trust);
+}
+
+Keeper identify(const fs::path& folder, const fs::path& records) {
+  Keeper keeper{.volume = volume_of(records), .is_in_memory = is_in_memory(records)};
+  std::optional<Identity> kept = identity_in(folder);
+  if (!exists(records) || (!kept && fs::is_empty(records))) {
+    keeper.trust = is_under_bare_folder(folder) ? Trust::doubted : Trust::plain;
+    return keeper;
+  }
+  if (!kept) kept = write_identity(folder, records, line_before_0_7(folder), Trust::plain);
+  keeper.birthmark = birthmark_of(records);
+  keeper.identity = word_for(fmt::format("{} {}", kept->serial, keeper.birthmark));
+  const bool is_copy = kept->birthmark != keeper.birthmark;
+  keeper.line = is_copy ? line_at(folder) : kept->line;
+  if (!is_copy && kept->trust <= static_cast<unsigned>(Trust::confirmed)) keeper.trust = Trust(kept->trust);
+  return keeper;
+}
+
+void confirm(const fs::path& folder, const fs::path& records) {
+  require_lasting(records);
+  make_folder(records);
+  const std::optional<Identity> kept = identity_in(folder);
+  // A copy takes over its original's line, so that the original is no longer given to.
+  write_identity(folder, records, kept ? kept->line : line_before_0_7(folder), Trust::confirmed);
+}
+
+Keepers::Keepers(fs::path note, std::string scope) : note_(std::move(note)), scope_(std::move(scope)) {}
+
+std::vector<std::string> Keepers::scopes() const {
+  std::vector<std::string> all;
+  for (Known& each : known_in(note_)) all.push_back(std::move(each.scope));
+  return all;
+}
+
+std::string Keepers::doubt_of(const Keeper& keeper) const {
+  std::vector<Known> all = known_in(note_);
+  std::erase_if(all, [&](const Known& each) { return each.scope != scope_; });
+  const auto itself = std::ranges::find(all, keeper.identity, [](auto& each) { return each.keeper.identity; });
+  if (itself != all.end()) {
+    const bool is_replaced = std::any_of(std::next(itself), all.end(),
+                                         [&](const Known& each) { return each.keeper.line == keeper.line; });
+    return is_replaced ? "another has since taken its place, whose disk perhaps is not mounted" : "";
+  }
+  if (all.empty() || keeper.trust == Trust::confirmed || keeper.volume == all.back().keeper.volume) return {};
+  // Memory is a new volume after each reboot.
+  if (keeper.is_in_memory) return {};
+  return "it is not on the disk that was last used, which perhaps is not mounted";
+}
+
+void Keepers::remember(const Keeper& keeper) const {
+  const auto is_it = [&](const Known& each) {
+    return each.scope == scope_ && each.keeper.identity == keeper.identity;
+  };
+  std::vector<Known> all = known_in(note_);
+  if (std::ranges::any_of(all, is_it)) return;
+  all.push_back({scope_, keeper});
+  std::string text;
+  for (const auto& [scope, each] : all)
+    text += fmt::format("{} {} {} {}\n", scope, each.line, each.identity, each.volume);
+  publish_with_reserve(note_.parent_path(), note_, bytes_of(text));
+}
+
+std::string Keepers::objection_to(const Keeper& keeper, const fs::path& giver) const {
+  if (keeper.is_in_memory && !(is_a_trial() && is_in_memory(giver)))
+    return "it is kept in memory, which a reboot would empty";
+  if (keeper.birthmark != 0 && keeper.birthmark == birthmark_of(giver))
+    return "it keeps its records in the very folder that would give them up";
+  const std::string doubt =
+      keeper.trust == Trust::doubted
+          ? "it begins in an empty folder of the root disk, as if a disk is not mounted there"
+          : doubt_of(keeper);
+  return doubt.empty() ? doubt : fmt::format("{}. {}", doubt, kConfirm);
+}
+
+std::string Keepers::admit(const Keeper& keeper, const fs::path& giver) const {
+  std::string objection = objection_to(keeper, giver);
+  try {
+    if (objection.empty()) remember(keeper);
+  } catch (const std::runtime_error& error) {
+    // Each later one will have to be confirmed too.
+    if (keeper.trust != Trust::confirmed)
+      objection = fmt::format("nothing could tell it from another later ({}). {}", error.what(), kConfirm);
+  }
+  return objection;
+}
+
+}  // namespace meshtime::archive

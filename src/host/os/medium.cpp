@@ -1,0 +1,141 @@
+#include "host/os/medium.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <fstream>
+
+#include "common/base/error.h"
+#include "host/os/descriptor.h"
+
+namespace meshtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Both are all zeros if they cannot be had.
+
+struct statx status_of(const fs::path& path) {
+  struct statx found {};
+  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &found);
+  return found;
+}
+
+struct statfs file_system_of(const fs::path& path) {
+  struct statfs found {};
+  statfs(path.c_str(), &found);
+  return found;
+}
+
+dev_t device_of(const fs::path& path) {
+  const struct statx found = status_of(path);
+  return makedev(found.stx_dev_major, found.stx_dev_minor);
+}
+
+/// The result is stored, so this must never change.
+std::uint64_t mixed(std::initializer_list<std::uint64_t> words) {
+  std::uint64_t sum = 0;
+  for (const std::uint64_t word : words) sum = std::rotl((sum ^ word) * 0x9E37'79B9'7F4A'7C15U, 31);
+  return sum;
+}
+
+/// An overlay hides the type of its upper layer, but gives that layer's figures and answers. Memory counts in
+/// pages, and has no blocks to map. Raw flash has none either, but counts its blocks and not its inodes.
+bool has_upper_layer_in_memory(const fs::path& folder, const struct statfs& upper) {
+  if (upper.f_bsize != getpagesize() || (upper.f_files == 0 && upper.f_blocks > 0)) return false;
+  std::string name = folder / ".probe-XXXXXX";
+  const Descriptor probe(mkostemp(name.data(), O_CLOEXEC));
+  if (!probe) return false;  // Then nothing else can be written there either.
+  unlink(name.c_str());
+  fiemap blocks{.fm_length = FIEMAP_MAX_OFFSET};
+  return ioctl(probe.get(), FS_IOC_FIEMAP, &blocks) != 0 && errno == EOPNOTSUPP;
+}
+
+/// `device` is its folder under /sys.
+bool is_disk_in_memory(const fs::path& device) {
+  std::error_code none;
+  const fs::path real = fs::canonical(device, none);
+  if (none) return false;
+  if (fs::exists(real / "partition", none)) return is_disk_in_memory(real.parent_path());
+  const std::string name = real.filename();
+  std::string image;
+  std::getline(std::ifstream(real / "loop/backing_file"), image);
+  return name.starts_with("ram") || name.starts_with("zram") ||
+         (fs::exists(image, none) && is_in_memory(image)) ||
+         std::ranges::any_of(fs::directory_iterator(real / "slaves", none), is_disk_in_memory);
+}
+
+}  // namespace
+
+fs::path nearest_existing(const fs::path& path) {
+  std::error_code unknown;
+  fs::path found = fs::absolute(path);
+  while (found.has_relative_path() && !fs::exists(found, unknown)) found = found.parent_path();
+  return fs::canonical(found);
+}
+
+bool is_in_memory(const fs::path& folder) {
+  const fs::path path = nearest_existing(folder);
+  const struct statfs system = file_system_of(path);
+  const auto type = static_cast<std::uint32_t>(system.f_type);
+  if (type == OVERLAYFS_SUPER_MAGIC) return has_upper_layer_in_memory(path, system);
+  const dev_t device = device_of(path);
+  return type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC ||
+         is_disk_in_memory(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)));
+}
+
+bool is_a_trial() {
+  const char* given = std::getenv("MESHTIME_TRIAL");  // NOLINT(concurrency-mt-unsafe): set before any thread.
+  return given != nullptr && std::string_view(given) == "1";
+}
+
+void require_lasting(const fs::path& folder) {
+  if (is_a_trial() || !is_in_memory(folder)) return;
+  throw BadInput(fmt::format(
+      "{} is kept in memory, so a reboot would lose its records. Put it on a disk, or set MESHTIME_TRIAL=1 "
+      "if this is only a trial",
+      folder.string()));
+}
+
+bool is_mount_root(const fs::path& folder) {
+  return (status_of(folder).stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || !folder.has_relative_path() ||
+         device_of(folder) != device_of(folder.parent_path());
+}
+
+std::uint64_t birthmark_of(const fs::path& folder) {
+  const struct statx found = status_of(folder);
+  const auto type = static_cast<std::uint32_t>(file_system_of(folder).f_type);
+  // These may number their files anew at each mount.
+  const bool renumbers = type == MSDOS_SUPER_MAGIC || type == EXFAT_SUPER_MAGIC || type == FUSE_SUPER_MAGIC ||
+                         type == OVERLAYFS_SUPER_MAGIC;
+  const statx_timestamp born = (found.stx_mask & STATX_BTIME) != 0 ? found.stx_btime : statx_timestamp{};
+  return mixed({renumbers ? 0 : found.stx_ino, static_cast<std::uint64_t>(born.tv_sec), born.tv_nsec});
+}
+
+std::uint64_t volume_of(const fs::path& folder) {
+  fs::path root = nearest_existing(folder);
+  while (!is_mount_root(root)) root = root.parent_path();
+  const struct statfs system = file_system_of(root);
+  const auto [low, high] = std::bit_cast<std::array<std::uint32_t, 2>>(system.f_fsid);
+  // Some derive their id from a UUID. The rest give the device's number, which a reboot may change.
+  return mixed({static_cast<std::uint32_t>(system.f_type), high == 0 ? 0 : low, high, birthmark_of(root)});
+}
+
+bool is_under_bare_folder(const fs::path& folder) {
+  const fs::path above = nearest_existing(folder);
+  std::error_code unlisted;
+  return !is_mount_root(above) && device_of(above) == device_of("/") && fs::is_empty(above, unlisted);
+}
+
+}  // namespace meshtime
