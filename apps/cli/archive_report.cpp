@@ -115,7 +115,8 @@ int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, b
       unseen.insert(finding.log.device);
     } else {
       if (!quietly) warn(finding_line(finding, roster));
-      if (finding.kind != FindingKind::missing_gateway) code = kNo;
+      // An archive may be of only some gateways. But one that it has, it must have for all of the span.
+      if (finding.kind != FindingKind::missing_gateway || finding.when != kAllTime) code = kNo;
     }
   }
   if (!unseen.empty() && !quietly) warn(describe_unseen(unseen.size()));

@@ -148,6 +148,8 @@ class Collection {
     if (!archive_.is_large() ||
         std::ranges::any_of(sources_, [&](const auto& each) { return is_a_backup(each); }))
       archive_.check_files(jobs_of(arguments));
+    else if (std::ranges::any_of(sources_, is_archive))
+      unread_s_ = date_now() - archive_.upkeep().reread_in_turn(archive_.snapshot()->segments);
     archive_.upkeep().mend();
     archive_.add({});
     for (const fs::path& source : sources_) rosters_.try_emplace(source);
@@ -401,6 +403,7 @@ class Collection {
                        .set("other_mines_logs", counts.foreign.load())
                        .set("seals_not_copied", seals_left)
                        .set("retired_segments", retired_)
+                       .set("oldest_check_s", unread_s_ ? Json(*unread_s_) : Json())
                        .set("acknowledged_spans", acknowledged_.load())
                        .set("kept_for_gateways", kept_.load())
                        .set("freed_unsent", unsent())
@@ -428,6 +431,8 @@ class Collection {
           fmt::format("{} stamps were freed for room before they reached a gateway. Collect this archive "
                       "into any mirror's",
                       unsent()));
+    if (unread_s_)
+      print_row("Own files", fmt::format("each was read or written in the last {} days", *unread_s_ / 86'400 + 1));
     if (retired_ > 0)
       print_row("Retired", fmt::format("{} segments, which their gateways no longer keep", retired_));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));
@@ -446,6 +451,7 @@ class Collection {
   std::vector<Reading> taken_;         ///< For each source.
   std::set<std::string> seals_left_;
   std::optional<Collector> collector_;
+  std::optional<std::int64_t> unread_s_;  ///< The longest that any of its files has gone without being read.
   std::size_t retired_ = 0;
   std::atomic<std::size_t> done_ = 0;
   std::atomic<std::size_t> acknowledged_ = 0;

@@ -1,7 +1,9 @@
 // The command that keeps one archive of the whole mine, from its running gateways.
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <csignal>
+#include <set>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -17,6 +19,7 @@
 namespace meshtime::cli {
 namespace {
 
+namespace fs = std::filesystem;
 using mirror::Standing;
 
 /// A change is told once it has lasted this long.
@@ -73,49 +76,57 @@ RosterPtr first_roster(const mirror::Plan& plan) {
   return nullptr;
 }
 
-/// That of this host's device, if its roster has the key.
-std::optional<PublicKey> authority_at_hand(const Arguments& arguments) try {
-  const RosterPtr roster = load_roster(std::filesystem::path(arguments.device()) / kRosterFile);
-  return roster->holder(read_key(given_key_file(arguments)).public_key) ? std::optional(roster->authority())
-                                                                        : std::nullopt;
+uid_t owner_of(const fs::path& path) {
+  struct stat found {};
+  return stat(path.c_str(), &found) == 0 ? found.st_uid : static_cast<uid_t>(-1);
+}
+
+/// Absent unless the folder has a roster that lists the key.
+std::optional<PublicKey> authority_in(const fs::path& folder, const PublicKey& key) try {
+  const RosterPtr roster = load_roster(folder / kRosterFile);
+  return roster->holder(key) ? std::optional(roster->authority()) : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }
 
-/// A key's folder remembers its mine, as a device's does. So only a key that has never learnt of any takes
-/// the word of whoever answers.
-void hold_to_pinned_authority(const Arguments& arguments, const Roster& roster, bool is_hearsay) {
-  const std::filesystem::path folder = absolute(given_key_file(arguments)).parent_path();
-  std::optional<PublicKey> known = pinned_authority(folder);
-  if (!known && is_hearsay && exists(folder / kRosterFile))
-    known = load_roster(folder / kRosterFile)->authority();
-  if (known && is_hearsay) require_authority(roster, *known);
-  if (known) return;
-  if (const auto at_hand = is_hearsay ? authority_at_hand(arguments) : std::nullopt) {
-    require_authority(roster, *at_hand);
-  } else if (is_hearsay) {
-    warn(
-        fmt::format("nothing says which mine this key is for, so it is taken to be that of the authority {}. "
-                    "Give --authority to check that",
-                    to_hex(roster.authority())));
+/// The mine that the key is for, by this host's own files. Anybody can list a public key in a roster, so
+/// whoever answers at an address proves nothing.
+PublicKey authority_at_hand(const Arguments& arguments) {
+  const fs::path file = absolute(given_key_file(arguments)).lexically_normal();
+  const fs::path folder = file.parent_path();
+  if (const auto pinned = pinned_authority(folder)) return *pinned;
+  if (exists(folder / kRosterFile)) return load_roster(folder / kRosterFile)->authority();
+  const PublicKey key = read_key(file).public_key;
+  if (const auto of_this_host = authority_in(arguments.device(), key)) return *of_this_host;
+  std::set<PublicKey> beside;
+  std::error_code unlisted;
+  for (const fs::path& other : fs::directory_iterator(folder.parent_path(), unlisted)) {
+    const auto its = owner_of(other) == owner_of(file) ? authority_in(other, key) : std::nullopt;
+    if (its) beside.insert(*its);
   }
-  try {
-    // Any other folder may have the keys of several mines.
-    if (given_key_file(arguments).filename() == kKeyFile) pin_authority(folder, roster.authority());
-  } catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it may be read-only.
-  }
+  if (beside.size() != 1)
+    throw BadInput("nothing says which mine this key is for: give --roster or --authority the first time");
+  return *beside.begin();
+}
+
+/// A key's folder remembers its mine, as a device's does. Any other folder may have the keys of several.
+void remember_authority(const fs::path& key_file, const Roster& roster) try {
+  const fs::path folder = absolute(key_file).parent_path();
+  if (key_file.filename() == kKeyFile && !pinned_authority(folder)) pin_authority(folder, roster.authority());
+} catch (const BadInput&) {  // NOLINT(bugprone-empty-catch): it may be read-only.
 }
 
 /// False if it is stopped first.
 bool prepare_archive(const Arguments& arguments, const mirror::Plan& plan) {
   const bool exists = inquiry::Archive::exists(plan.archive);
   RosterPtr roster = exists ? open_archive(arguments, "ARCHIVE").roster() : given_roster(arguments);
-  const bool is_hearsay = !roster && !arguments.has("--authority");
+  const auto known = roster || arguments.has("--authority") ? std::nullopt : std::optional(authority_at_hand(arguments));
   if (!roster) roster = first_roster(plan);
   if (!roster) return false;
   check_authority(arguments, *roster);
+  if (known) require_authority(*roster, *known);
   (void)given_collector(arguments, *roster);
-  hold_to_pinned_authority(arguments, *roster, is_hearsay);
+  remember_authority(plan.key_file, *roster);
   exists ? inquiry::Archive(plan.archive).keep_roster(roster)
          : inquiry::Archive::create(plan.archive, *roster);
   return true;

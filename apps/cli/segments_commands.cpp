@@ -4,7 +4,9 @@
 #include "common/base/error.h"
 #include "common/utc/utc.h"
 #include "exhibits.h"
+#include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"
+#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -87,6 +89,19 @@ int confirm_folder(const Arguments& arguments) {
   return kYes;
 }
 
+int declare_lost(const Arguments& arguments) {
+  Archive archive = open_archive(arguments, "ARCHIVE");
+  archive.save_own_files(archive.roster());
+  const std::vector<DeviceId> gateways = parse_devices(arguments.text("GATEWAYS"), *archive.roster());
+  for (const DeviceId gateway : gateways) abandon_gateway(archive, gateway);
+  if (arguments.json()) {
+    print(Json::object().set("lost", gateways.size()));
+  } else {
+    print_line("Whatever was archived there after its service is no longer awaited");
+  }
+  return kYes;
+}
+
 int attach_segments(const Arguments& arguments) {
   const Archive archive = open_archive(arguments, "ARCHIVE");
   const Retired done =
@@ -118,6 +133,9 @@ void add_segments_commands(Commands& commands) {
                       "Say that an archive or a shelf is on the disk that is meant, so that records may be given up to it",
                       {{"FOLDER", Parameter::required, "An archive's folder, or a shelf"}},
                       confirm_folder});
+  commands.push_back({"segments lost", "Say that a former gateway's own archive will never be read",
+                      with_trust({folder, {"GATEWAYS", Parameter::required, "Names or numbers, with commas between"}}),
+                      declare_lost});
   commands.push_back(
       {"segments attach", "Copy retired segments back",
        with_trust({folder,

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "archive/draft.h"
+#include "common/base/text.h"
 #include "host/os/files.h"
 #include "host/store/raw_file.h"
 
@@ -34,6 +35,12 @@ Descriptor lock_within(const fs::path& file, std::chrono::milliseconds patience)
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   return lock;
+}
+
+std::string text_in(const fs::path& file) {
+  constexpr std::uint64_t kMostBytes = 64 << 20;
+  const RawFile opened(file);
+  return std::string(as_text(opened.read(0, std::min(opened.size(), kMostBytes))));
 }
 
 void write_database(const fs::path& file, const std::function<void(Database&)>& fill) {

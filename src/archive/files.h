@@ -11,7 +11,7 @@
 
 namespace meshtime::archive {
 
-/// Differs once a file has been written to or replaced. All zeros if there is none.
+/// Differs once a file has been written to or replaced. All zeros if there is none, or it is out of reach.
 struct FileMark {
   std::uint64_t file_system = 0;
   std::uint64_t inode = 0;
@@ -29,6 +29,10 @@ struct Busy : std::runtime_error {
 
 /// Locks a file, which it makes if need be, against other processes and threads. Empty if it stays locked.
 Descriptor lock_within(const std::filesystem::path& file, std::chrono::milliseconds patience);
+
+/// Empty if there is no such file. Throws std::system_error if it cannot be read, which shows nothing of what is
+/// in it.
+std::string text_in(const std::filesystem::path& file);
 
 /// Makes a new one, in one commit.
 void write_database(const std::filesystem::path& file, const std::function<void(Database&)>& fill);

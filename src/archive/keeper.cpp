@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "archive/files.h"
 #include "archive/reserve.h"
@@ -54,12 +55,9 @@ std::uint64_t line_before_0_7(const fs::path& folder) {
 
 /// Absent if it is missing or damaged.
 std::optional<Identity> identity_in(const fs::path& folder) {
-  if (!exists(folder / kIdentityFile)) return std::nullopt;
-  std::ifstream file(folder / kIdentityFile);
+  std::istringstream text(text_in(folder / kIdentityFile));
   Identity found;
-  if (file.is_open() && file >> found.line >> found.serial >> found.birthmark >> found.trust) return found;
-  if (!file.is_open() || file.bad()) throw_errno("cannot read " + (folder / kIdentityFile).string());
-  return std::nullopt;
+  return text >> found.line >> found.serial >> found.birthmark >> found.trust ? std::optional(found) : std::nullopt;
 }
 
 Identity write_identity(const fs::path& folder, const fs::path& records, std::uint64_t line, Trust trust) {
@@ -78,10 +76,9 @@ struct Known {
 /// The earliest first.
 std::vector<Known> known_in(const fs::path& note) {
   std::vector<Known> all;
-  std::ifstream file(note);
+  std::istringstream file(text_in(note));
   for (Known next; file >> next.scope >> next.keeper.line >> next.keeper.identity >> next.keeper.volume;)
     all.push_back(next);
-  if (file.is_open() ? file.bad() : exists(note)) throw_errno("cannot read " + note.string());
   return all;
 }
 

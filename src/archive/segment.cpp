@@ -354,7 +354,8 @@ Bytes Segment::remains(const Bytes& key) const try {
   std::vector<Row> rows =
       Database(file(kRetiredEnding), Database::Access::read).read({key, key_after(key)}, damaged);
   return rows.empty() ? Bytes() : std::move(rows[0].value);
-} catch (const DatabaseError&) {
+} catch (const DatabaseError& error) {
+  if (!error.damage && fs::exists(file(kRetiredEnding))) throw;
   return {};
 }
 

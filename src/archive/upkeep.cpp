@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <list>
 
 #include "archive/draft.h"
 #include "archive/order.h"
 #include "archive/reserve.h"
+#include "common/base/text.h"
 #include "host/os/files.h"
 #include "host/os/folder.h"
 #include "host/store/salvage.h"
@@ -20,11 +22,16 @@ namespace fs = std::filesystem;
 constexpr const char* kClosingLock = "closing.lock";
 constexpr const char* kMergingLock = "merging.lock";
 constexpr const char* kDamagedFolder = "damaged";
+constexpr const char* kRereadFile = "reread";
+constexpr std::int64_t kDayS = 86'400;
+constexpr std::int64_t kRereadWithinS = 30 * kDayS;
+/// That takes well under a second.
+constexpr std::uint64_t kLeastRereadBytes = 32 << 20;
 constexpr std::size_t kMovedAtOnce = 4096;
 constexpr std::size_t kMergedAtOnce = 16;
 constexpr std::size_t kMergedToSpareDisk = 128;
 /// A disk that gets fewer than those in this time needs no sparing.
-constexpr std::int64_t kSparedForS = std::int64_t{7} * 86'400;
+constexpr std::int64_t kSparedForS = 7 * kDayS;
 constexpr std::uint64_t kLargestSegment = std::uint64_t{4} << 30U;
 /// A draft that nobody has written to for this long was left by a program that died.
 constexpr std::int64_t kDraftLifeS = 600;
@@ -336,6 +343,45 @@ void Upkeep::scrub(const Segment& segment) {
   if (std::ranges::count(now->segments, fresh->marks(), &Segment::marks) == 0) return;
   rebuild(*now, {fresh}, fresh->health().damaged, closing_step());
   remove_replaced(true);
+}
+
+std::int64_t Upkeep::reread_in_turn(const Segments& segments) {
+  const fs::path file = store_.folder() / kRereadFile;
+  const std::int64_t now = now_s();
+  std::map<std::string, std::int64_t> noted;
+  std::int64_t last_s = 0;
+  std::ifstream lines(file);
+  std::string name;
+  for (std::int64_t date_s = 0; lines >> name >> date_s;) {
+    noted[name] = date_s > now ? 0 : date_s;
+    last_s = std::max(last_s, noted[name]);
+  }
+  std::multimap<std::int64_t, const Segment*> by_date;
+  std::uint64_t total = 0;
+  for (const auto& each : segments) {
+    if (each->is_retired()) continue;
+    const auto known = noted.find(each->name().text());
+    by_date.emplace(known == noted.end() ? std::min(each->cover().closed_s, now) : known->second, each.get());
+    total += each->bytes();
+  }
+  const auto due_s = static_cast<std::uint64_t>(last_s == 0 ? kDayS : std::min(now - last_s, kRereadWithinS));
+  std::uint64_t budget = kLeastRereadBytes + total / kRereadWithinS * due_s;
+  std::int64_t oldest = now;
+  std::string text;
+  for (const auto& [date_s, segment] : by_date) {
+    if (budget > 0 && !segment->was_read()) {
+      segment->reread();
+      budget -= std::min(budget, segment->bytes());
+    }
+    if (!segment->was_read()) oldest = std::min(oldest, date_s);
+    if (segment->was_read() || noted.contains(segment->name().text()))
+      text += fmt::format("{} {}\n", segment->name().text(), segment->was_read() ? now : date_s);
+  }
+  try {
+    overwrite_file(file, bytes_of(text));
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the same are read again next time.
+  }
+  return oldest;
 }
 
 Segments Upkeep::next_merge(const Snapshot& now, std::size_t count, std::int64_t closed_by) const {

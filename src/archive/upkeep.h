@@ -35,6 +35,9 @@ class Upkeep {
   [[nodiscard]] static bool needs_mending(const Snapshot& now);
   /// Reads a segment afresh from the disk, and mends it if need be.
   void scrub(const Segment& segment);
+  /// Reads again those segments that were read longest ago, as many as lets a month's calls cover them all.
+  /// Returns when the least recent was now read or closed, in POSIX seconds. `mend` then knows of any rot.
+  std::int64_t reread_in_turn(const Segments& segments);
   /// Merges until few segments are left, and removes the files that have been replaced.
   void merge();
   /// For the last to add, unless it has no `bulk_grace`: nobody else would remove those files.

@@ -39,20 +39,17 @@ constexpr std::string_view kOldMark = "meshtime archive 1\n";
 /// In items. One this large takes some seconds to judge whole.
 constexpr std::uint64_t kLarge = 100'000;
 
-/// Empty if it is gone or cannot be read.
-Bytes bytes_if_readable(const fs::path& file, std::size_t most) {
-  try {
-    const MappedFile read = map_file(file, most);
-    return {read.bytes.begin(), read.bytes.end()};
-  } catch (const BadInput&) {
-    return {};
-  }
+/// Empty if it is gone, or stays unreadable. Throws if it is this program that lacks the means to read it.
+std::string text_if_readable(const fs::path& file) try {
+  return archive::text_in(file);
+} catch (const std::system_error& error) {
+  if (const int cause = error.code().value(); cause == EMFILE || cause == ENFILE || cause == ENOMEM) throw;
+  return {};
 }
 
 /// False if it is damaged. Throws if it is a sound mark of another format.
 bool has_sound_mark(const fs::path& path) {
-  const Bytes bytes = bytes_if_readable(path / kMarkFile, 4096);
-  const std::string_view mark = as_text(bytes);
+  const std::string mark = text_if_readable(path / kMarkFile);
   const std::string_view stem = kMark.substr(0, kMark.rfind(' ') + 1);
   if (mark == kMark || mark == kLastMark || mark == kOldMark) return true;
   if (mark.starts_with(stem) && mark.ends_with('\n') &&
@@ -64,9 +61,9 @@ bool has_sound_mark(const fs::path& path) {
 
 /// Version 0.5 then refuses the archive, and its gateway stops adding. Its mirror would not notice.
 void put_mark(const fs::path& path) {
-  const Bytes mark = bytes_if_readable(path / kMarkFile, 4096);
-  if (as_text(mark) == kMark) return;
-  if (as_text(mark) == kLastMark && fs::exists(path / kMirrorLock) &&
+  const std::string mark = text_if_readable(path / kMarkFile);
+  if (mark == kMark) return;
+  if (mark == kLastMark && fs::exists(path / kMirrorLock) &&
       !archive::lock_within(path / kMirrorLock, std::chrono::seconds(2))) {
     throw BadInput(
         fmt::format("a mirror of version 0.5 is filling {}: start it again, as this version", path.string()));
@@ -90,8 +87,6 @@ std::vector<Provenance> sources_in(const fs::path& path) {
   }
   return sources;
 }
-
-constexpr std::size_t kMostReachedBytes = 1 << 20;
 
 std::uint64_t count_in_sources(const fs::path& path) {
   std::string line;
@@ -157,8 +152,13 @@ RosterPtr saved_roster(const fs::path& path, bool dispensable) {
   try {
     return load_roster(path / kRosterFile);
   } catch (const BadInput& error) {
-    if (dispensable) return nullptr;
-    throw BadInput(fmt::format("{}: give a sound copy with --roster", error.what()));
+    if (!dispensable) throw BadInput(fmt::format("{}: give a sound copy with --roster", error.what()));
+  }
+  // One failed reading is not enough to go on without it.
+  try {
+    return text_if_readable(path / kRosterFile).empty() ? nullptr : load_roster(path / kRosterFile);
+  } catch (const BadInput&) {
+    return nullptr;
   }
 }
 
@@ -217,11 +217,11 @@ Archive::Archive(const fs::path& path, const RosterPtr& other, archive::Store::O
       add_sources_to(path, lines_of_loss(sources_in(path), what));
     };
     options.before_new_file = [path] {
-      if (as_text(bytes_if_readable(path / kMarkFile, 4096)) == kLastMark) put_mark(path);
+      if (text_if_readable(path / kMarkFile) == kLastMark) put_mark(path);
     };
     store_ = std::make_shared<archive::Store>(path / kSegmentsFolder, std::move(options));
     // In this order, the logs have all that the first three speak of, and the roster all that the logs need.
-    reached_ = as_text(bytes_if_readable(path / kReachedFile, kMostReachedBytes));
+    reached_ = text_if_readable(path / kReachedFile);
     listed_count_ = count_in_sources(path);
     old_devices_ = old_devices(path);
     show([&] { return store_->snapshot(); });
@@ -364,14 +364,12 @@ void Archive::use_roster(const RosterPtr& other) {
 
 bool Archive::refresh() {
   const archive::FileMark listed = shown_->sources ? shown_->sources->mark : archive::FileMark();
-  reached_ = as_text(bytes_if_readable(folder() / kReachedFile, kMostReachedBytes));
+  reached_ = text_if_readable(folder() / kReachedFile);
   if (has_old_volumes()) old_devices_ = old_devices(path_);
   show([&] { return store_->snapshot(); });
   const auto mark = archive::FileMark::of(path_ / kRosterFile);
   if (mark != roster_mark_) {
-    // New entries may need it, so one failed reading is not enough to go on without it.
-    RosterPtr saved = saved_roster(path_, true);
-    if (!saved) saved = saved_roster(path_, true);
+    const RosterPtr saved = saved_roster(path_, true);
     use_roster(saved);
     if (saved) roster_mark_ = mark;
   }

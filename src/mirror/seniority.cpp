@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <fstream>
+#include <sstream>
 
 #include "common/base/text.h"
 #include "host/os/files.h"
@@ -34,7 +34,7 @@ std::filesystem::path file_in(const inquiry::Archive& archive) {
 
 std::vector<Known> mirrors_of(const inquiry::Archive& archive, const Roster& roster) {
   std::vector<Known> all;
-  std::ifstream file(file_in(archive));
+  std::istringstream file(archive::text_in(file_in(archive)));
   std::string text;
   for (Known next; file >> text >> next.id.place >> next.count >> next.heard_s;) {
     const Bytes bytes = from_hex(text).value_or(Bytes());

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <new>
+#include <vector>
 
 #include "common/base/codec.h"
 #include "host/store/raw_file.h"
@@ -32,6 +33,8 @@ struct File : sqlite3_file {
   bool summed = false;
   bool mended = false;
   bool failing = false;
+  /// That of each page as it was last written, or else first read. Zero if it has been neither.
+  std::vector<std::uint64_t> sums;
 };
 
 File& ours(sqlite3_file* file) { return *static_cast<File*>(file); }
@@ -40,6 +43,12 @@ sqlite3_file* below(sqlite3_file* file) { return reinterpret_cast<sqlite3_file*>
 template <auto Method, class... Arguments>
 int pass(sqlite3_file* file, Arguments... arguments) {
   return (below(file)->pMethods->*Method)(below(file), arguments...);
+}
+
+std::uint64_t& sum_at(File& state, sqlite3_int64 offset) {
+  const auto page = static_cast<std::size_t>(offset / kPageInt);
+  if (page >= state.sums.size()) state.sums.resize(page + 1);
+  return state.sums[page];
 }
 
 /// SQLite takes any read that fails with EIO for damage, which only a bad sector is.
@@ -94,6 +103,7 @@ int read_file(sqlite3_file* file, void* data, int size, sqlite3_int64 offset) {
       return SQLITE_CORRUPT;
     }
   }
+  if (!glance && sum_at(state, offset) == 0) sum_at(state, offset) = sum_of(page, number);
   std::copy_n(page.begin() + within, size, static_cast<std::uint8_t*>(data));
   return SQLITE_OK;
 }
@@ -105,13 +115,40 @@ int write_file(sqlite3_file* file, const void* data, int size, sqlite3_int64 off
   if (state.is_database && size == kPageInt) {
     state.summed = state.summed || (offset == 0 && says_it_has_sums(page));
     Writer sum;
-    sum.word(sum_of(page, static_cast<std::uint64_t>(offset / kPageInt + 1)));
+    sum.word(sum_at(state, offset) = sum_of(page, static_cast<std::uint64_t>(offset / kPageInt + 1)));
     if (state.summed) std::ranges::copy(sum.view(), page.begin() + kSumAt);
   }
   return pass<&sqlite3_io_methods::xWrite>(file, data, size, offset);
 }
 
+int truncate_file(sqlite3_file* file, sqlite3_int64 size) {
+  std::vector<std::uint64_t>& sums = ours(file).sums;
+  sums.resize(std::min(sums.size(), static_cast<std::size_t>(size / kPageInt)));
+  return pass<&sqlite3_io_methods::xTruncate>(file, size);
+}
+
+int close_file(sqlite3_file* file) {
+  ours(file).sums = std::vector<std::uint64_t>();
+  return pass<&sqlite3_io_methods::xClose>(file);
+}
+
+bool is_as_left(sqlite3_file* file) {
+  const File& state = ours(file);
+  std::array<std::uint8_t, kPageBytes> page{};
+  for (std::size_t each = 0; each < state.sums.size(); ++each) {
+    const auto offset = static_cast<sqlite3_int64>(each * kPageBytes);
+    if (state.sums[each] != 0 && (read_once(file, page.data(), kPageInt, offset) != SQLITE_OK ||
+                                  sum_of(page, each + 1) != state.sums[each] || !has_its_sum(page, each + 1)))
+      return false;
+  }
+  return state.summed;
+}
+
 int control_file(sqlite3_file* file, int operation, void* argument) {
+  if (operation == kAskIfAsLeft) {
+    *static_cast<bool*>(argument) = is_as_left(file);
+    return SQLITE_OK;
+  }
   if (operation != kAskIfMended && operation != kAskIfFailing)
     return pass<&sqlite3_io_methods::xFileControl>(file, operation, argument);
   *static_cast<bool*>(argument) = operation == kAskIfMended ? ours(file).mended : ours(file).failing;
@@ -120,10 +157,10 @@ int control_file(sqlite3_file* file, int operation, void* argument) {
 
 constexpr sqlite3_io_methods kMethods = {
     .iVersion = 1,
-    .xClose = pass<&sqlite3_io_methods::xClose>,
+    .xClose = close_file,
     .xRead = read_file,
     .xWrite = write_file,
-    .xTruncate = pass<&sqlite3_io_methods::xTruncate>,
+    .xTruncate = truncate_file,
     .xSync = pass<&sqlite3_io_methods::xSync>,
     .xFileSize = pass<&sqlite3_io_methods::xFileSize>,
     .xLock = pass<&sqlite3_io_methods::xLock>,

@@ -26,5 +26,7 @@ const char* page_sum_layer();
 inline constexpr int kAskIfMended = 0x4D54;
 /// Another: whether a read has failed that was of no bad sector, and so shows no damage.
 inline constexpr int kAskIfFailing = 0x4D55;
+/// Another: whether each page that has been read or written is still the same in the file.
+inline constexpr int kAskIfAsLeft = 0x4D56;
 
 }  // namespace meshtime

@@ -136,6 +136,8 @@ bool Store::read_round_damage(const DiskRequest& request, std::vector<DiskResult
 void Store::check_untouched() {
   const auto left = std::exchange(modified_, std::nullopt);
   if (!database_ || !left || left == modified_at(held_) || has_gone()) return;
+  // A backup program may have put back only its date.
+  if (database_->is_as_left()) return;
   checked_ = false;
   report_loss(fmt::format("another program wrote to {} while it was in use", file_.string()));
   try {

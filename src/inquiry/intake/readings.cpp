@@ -24,14 +24,20 @@ namespace {
 constexpr const char* kReached = "reached";
 /// A gateway had got further than its archive, as that was read, bears out.
 constexpr const char* kShort = "short";
-/// A gateway's own archive was read after it had stopped, and so has all that it took until then.
+/// A gateway's own archive has all that it took until then. If that is `kOldestNote` after its last note, it
+/// had stopped.
 constexpr const char* kIdle = "idle";
 constexpr const char* kLost = "lost";
+/// An operator has said that a former gateway's own archive will never be read.
+constexpr const char* kAbandoned = "abandoned";
 constexpr const char* kLacks = "lacks";
 /// Enough for a copy of the folder that took a minute.
 constexpr std::size_t kNotesKept = 20;
 /// A running gateway's note of it is younger than this.
 constexpr Nanos kOldestNote = 30 * kSecond;
+
+constexpr const char* kRunsOn =
+    ". It may have run on after its service: collect its own folder once it is off, or run `meshtime segments lost`";
 
 /// Version 0.4 wrote a line of its own for that.
 bool reads_again(const Provenance& later, const Provenance& failed) {
@@ -144,6 +150,7 @@ struct Extent {
     const std::string_view word = std::string_view(source.kind).substr(0, source.kind.find(' '));
     if (is_a_gateway(source) && source.digest) slack = 0;
     if (word == kLost) reached = idle = 0;
+    if (word == kAbandoned) is_abandoned = true;
     if (word == kShort) owed = std::max(owed, time_in(source).ns);
     if (word == kIdle) idle = std::max(idle, time_in(source).ns);
     if (word == kReached)
@@ -155,6 +162,12 @@ struct Extent {
     return reached >= end.ns - (idle >= end.ns ? kOldestNote : slack);
   }
 
+  /// Behind a fall it runs on, whatever the authority has signed.
+  [[nodiscard]] bool may_have_gone_on() const {
+    return slack == 0 && !is_abandoned && reached > idle - kOldestNote;
+  }
+
+  bool is_abandoned = false;
   std::optional<Nanos> reached;
   std::set<Nanos> reaches;
   Nanos owed = 0;
@@ -173,15 +186,17 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
     if (!read.reached || std::ranges::count(unread, gateway) > 0) continue;
     const Nanos time = *read.reached;
     const MeshTime left = end_of_service(gateway, *archive.roster());
-    if (time >= read.owed && (!stamping || time >= stamping->latest.ns - kOldestNote || read.covers(left))) {
+    const bool is_open = left < kAllTime.latest && read.may_have_gone_on();
+    if (time >= read.owed &&
+        (!stamping || time >= stamping->latest.ns - kOldestNote || (read.covers(left) && !is_open))) {
       find_replaced_units(gateway, read.reaches, *archive.roster(), findings);
       continue;
     }
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::missing_gateway,
-                        .detail = fmt::format("the archive of a gateway, {}, ends before the rest",
-                                              describe_device(*archive.roster(), gateway)),
-                        .when = {{time}, std::max(left, MeshTime{time})}});
+                        .detail = fmt::format("the archive of a gateway, {}, ends before the rest{}",
+                                              describe_device(*archive.roster(), gateway), is_open ? kRunsOn : ""),
+                        .when = {{time}, is_open ? kAllTime.latest : std::max(left, MeshTime{time})}});
   }
 }
 
@@ -239,7 +254,10 @@ std::vector<Provenance> lines_of_own_reach(const Archive& archive, DeviceId gate
   const auto end =
       std::ranges::find_if(ends, [&](MeshTime each) { return each > time && each - time <= kOldestNote; });
   std::vector<Provenance> lines{line_of_reach(gateway, end == ends.end() ? time : *end, kind)};
-  if (!claim[2].empty() && claim[2] == mark_of_original(archive.path()))
+  // One that has heard of its end takes no more.
+  if (gateway < own->size() && end_of_service(gateway, *own) <= time)
+    lines.push_back(line_of_reach(gateway, time + kOldestNote, kIdle));
+  else if (!claim[2].empty() && claim[2] == mark_of_original(archive.path()))
     lines.push_back(
         line_of_reach(gateway, {std::min(host_date() - kOldestNote, time.ns) + kOldestNote}, kIdle));
   return lines;
@@ -378,6 +396,14 @@ bool is_cut_short(const Archive& archive) {
 Provenance line_of_gateway(DeviceId gateway) {
   return taken_now("gateway", kind_of_source("device", gateway),
                    sha256(bytes_of(to_hex(random_word()) + to_hex(random_word()))));
+}
+
+void abandon_gateway(const Archive& archive, DeviceId gateway) {
+  const Roster& roster = *archive.roster();
+  if (std::ranges::count(gateways_of(roster), gateway) == 0 || end_of_service(gateway, roster) == kAllTime.latest) {
+    throw BadInput(fmt::format("{} is no former gateway in this roster: retire it first", describe_device(roster, gateway)));
+  }
+  archive.add_sources({taken_now(kAbandoned, kind_of_source("device", gateway))});
 }
 
 std::vector<Provenance> lines_of_gateway(DeviceId gateway) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "archive/reserve.h"
 #include "common/base/text.h"
@@ -48,7 +49,10 @@ std::map<std::string, Moment> read_word(const fs::path& archive, Word word, std:
 
 void set_retention(const Archive& archive, const std::optional<Retention>& retention) {
   const fs::path file = archive.store().folder() / kRetentionFile;
-  if (retention_of(archive) == retention) return;
+  try {
+    if (retention_of(archive) == retention) return;
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): then it is written again.
+  }
   if (!retention) return void(fs::remove(file));
   std::string text = fmt::format("{}\n", retention->age.count());
   for (const std::string& name : retention->relievers) text += to_hex(bytes_of(name)) + '\n';
@@ -56,12 +60,12 @@ void set_retention(const Archive& archive, const std::optional<Retention>& reten
 }
 
 std::optional<Retention> retention_of(const Archive& archive) {
-  std::ifstream file(archive.store().folder() / kRetentionFile);
+  std::istringstream file(archive::text_in(archive.store().folder() / kRetentionFile));
   int days = 0;
   if (!(file >> days)) return std::nullopt;
   Retention retention{std::chrono::days(days)};
   for (std::string name; file >> name;) retention.relievers.emplace_back(as_text(from_hex(name).value_or(Bytes())));
-  return file.bad() ? std::nullopt : std::optional(std::move(retention));
+  return retention;
 }
 
 void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment) {

@@ -25,17 +25,14 @@ using archive::Segment;
 /// A stamp from further in the future than this says nothing of a segment's age.
 constexpr std::int64_t kDatesAgreeS = 3600;
 
-/// Throws unless the copy reads back from its disk as the segment of that name.
-void copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to,
-                  std::string_view advice = "") {
+/// Whether the copy reads back from its disk as the segment of that name.
+bool copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to) {
   const std::string file = name.text() + kDataEnding;
   archive::copy_durably(from / file, to / file);
   archive::drop_from_cache(to / file);
   const Segment copy(to, name, archive::OnDamage::refuse);
   copy.check();
-  if (!copy.health().damaged) return;
-  fs::remove(to / file);
-  throw BadInput(fmt::format("{} is damaged, or was not copied soundly{}", (from / file).string(), advice));
+  return !copy.health().damaged;
 }
 
 /// The retired ones that a span needs. A cover is followed back from its last entry, so a record under one
@@ -130,7 +127,10 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
   const archive::Keeper shelf = archive::identify(folder, folder);
   refuse_if(keepers.admit(shelf, own));
   const auto copy = [&](const Segment& segment) {
-    copy_segment(segment.name(), own, folder);
+    if (!copy_segment(segment.name(), own, folder)) {
+      fs::remove(folder / segment.file(kDataEnding).filename());
+      refuse_if(segment.name().text() + " was not copied soundly");
+    }
     refuse_if(archive::identify(folder, folder).identity == shelf.identity ? "" : "another folder has taken its place");
   };
   return retire(archive, {.age = age, .secure = copy, .shelf = folder});
@@ -138,31 +138,46 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
 
 Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> span) {
   const fs::path& folder = archive.store().folder();
-  const Descriptor no_merging = archive.upkeep().lock_segments();
+  Descriptor no_merging = archive.upkeep().lock_segments();
   Retired done;
-  std::vector<std::string> refusals;
-  for (const auto& segment : needed_for(archive, span)) {
-    const fs::path file = segment->file(kDataEnding).filename();
-    if (!fs::exists(from / file)) continue;
-    // Readers must never see one that has not been checked.
+  std::vector<std::string> damaged;
+  // A damaged one is taken only in place of nothing.
+  const auto bring = [&](const archive::SegmentName& name, bool is_retired) {
+    const std::string file = name.text() + kDataEnding;
+    if (!fs::exists(from / file)) return;
+    // Readers must never see one that is half copied.
     const Draft arriving(folder / "salvage");
     make_folder(arriving.path(), Owner::of_parent);
-    try {
-      copy_segment(segment->name(), from, arriving.path(),
-                   fmt::format(". To save its sound rows, copy it into {} and run `meshtime segments mend`",
-                               folder.string()));
-    } catch (const BadInput& error) {
-      refusals.emplace_back(error.what());
-      continue;
-    }
+    // The first reading may have met a passing fault.
+    bool is_sound = copy_segment(name, from, arriving.path());
+    if (!is_sound && is_retired) is_sound = copy_segment(name, from, arriving.path());
+    if (!is_sound && !is_retired) return;
     rename_durably(arriving.path() / file, folder / file);
-    fs::remove(segment->file(kRetiredEnding));
+    fs::remove(folder / (name.text() + kRetiredEnding));
+    if (!is_sound) return damaged.push_back(from / file);
     ++done.segments;
     done.bytes += fs::file_size(folder / file);
+  };
+  for (const auto& segment : needed_for(archive, span)) bring(segment->name(), true);
+  const std::size_t retired = done.segments;
+  // Another shelf may have a sound copy of what had to be mended.
+  for (const archive::SnapshotPtr now = archive.store().snapshot(); const auto& segment : now->segments) {
+    if (segment->cover().mendings == 0 || segment->is_retired()) continue;
+    for (const std::string& old : segment->cover().replaces) {
+      if (const auto name = archive::SegmentName::parse(old); name && old != segment->name().text()) bring(*name, false);
+    }
   }
-  if (!refusals.empty())
-    throw BadInput(fmt::format("{}. {} others were attached", fmt::join(refusals, "; "), done.segments));
-  return done;
+  no_merging = {};
+  if (damaged.empty() && done.segments == retired) return done;
+  archive.add({});
+  for (const archive::SnapshotPtr now = archive.snapshot(); const auto& segment : now->segments) {
+    if (std::ranges::count(damaged, from / segment->file(kDataEnding).filename()) > 0) segment->check();
+  }
+  archive.close();
+  if (damaged.empty()) return done;
+  throw NotProven(fmt::format("only the sound rows were saved of {}, and {} others were attached. `meshtime audit` "
+                              "says what is missing. A mirror asks for that again; or attach another copy, or `collect` a backup",
+                              fmt::join(damaged, ", "), done.segments));
 }
 
 archive::Places retired_places(const archive::Snapshot& files) {

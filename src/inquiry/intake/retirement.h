@@ -30,8 +30,8 @@ struct Retiring {
 Retired retire(const Archive& archive, const Retiring& how);
 /// The same, by a copy in that folder.
 Retired retire_to(const Archive& archive, std::chrono::seconds age, const std::filesystem::path& folder);
-/// Copies back those of the retired ones that reach into the span, and are in that folder. Throws BadInput
-/// for one that is damaged.
+/// Copies back those of the retired ones that reach into the span, and are in that folder. Of one that is
+/// damaged it saves the sound rows, and in the end throws NotProven.
 Retired attach(const Archive& archive, const std::filesystem::path& from, Interval<MeshTime> span);
 
 /// Those of the entries in retired segments.
