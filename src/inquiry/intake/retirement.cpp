@@ -171,7 +171,7 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
   if (damaged.empty() && done.segments == retired) return done;
   archive.add({});
   for (const archive::SnapshotPtr now = archive.snapshot(); const auto& segment : now->segments) {
-    if (std::ranges::count(damaged, from / segment->file(kDataEnding).filename()) > 0) segment->check();
+    if (std::ranges::count(damaged, (from / segment->file(kDataEnding).filename()).string()) > 0) segment->check();
   }
   archive.close();
   if (damaged.empty()) return done;

@@ -7,13 +7,13 @@ from pathlib import Path
 
 from rig import Mine, must, require, text
 from rig.archives import CONTROL, command, own_cache, uploaded
+from rig.disks import real_disk
 
 
 def case(folder: Path) -> None:
     own_cache(folder)
     mine, point, local = Mine(folder, 4, gateways=[0]), folder / "mnt", folder / "all"
-    point.mkdir()
-    must("mount", "-t", "tmpfs", "tmpfs", point)
+    real_disk(point)
     mine.settle()
     uploaded(mine, "gas")
     text("collect", local, mine.archives[0])

@@ -8,14 +8,14 @@ from pathlib import Path
 
 from rig import Mine, must, require, text
 from rig.archives import command, own_cache, uploaded
+from rig.disks import real_disk
 
 
 def case(folder: Path) -> None:
     own_cache(folder)
     mine, disk, point, local = Mine(folder, 4, gateways=[0]), folder / "disk", folder / "mnt", folder / "all"
-    for each in (disk, point):
-        each.mkdir()
-    must("mount", "-t", "tmpfs", "tmpfs", disk)
+    point.mkdir()
+    real_disk(disk)
     mine.settle()
     mine.stamp(2, "shot", keyed=True)
     uploaded(mine, "gas")

@@ -1,8 +1,9 @@
 """A gateway behind a fall is retired, and runs on. Its archive is backed up, and it then takes one more stamp.
 
-Right: with only that backup, the audit says INCOMPLETE.
+Right: with only that backup, the audit says INCOMPLETE, until its own folder is read or is declared lost.
 """
 
+import shutil
 import time
 from pathlib import Path
 
@@ -33,3 +34,11 @@ def case(folder: Path) -> None:
     assert "ends before the rest" in text("audit", archive)
     require(ask("audit", archive, "--roster", mine.roster)["missing_gateways"] > 0,
             "the audit counts a gateway as read, though it took a stamp after that copy")
+    shutil.copytree(archive, written_off := folder / "written off")
+    text("segments", "lost", written_off, "post-0", "--roster", mine.roster, code=2)
+    text("segments", "lost", written_off, f"post-{ENDED}", "--roster", mine.roster)
+    require(ask("audit", written_off)["missing_gateways"] == 0, "it is awaited though it is declared lost")
+    time.sleep(max(0.0, noted_s(mine.archives[ENDED]) + 32 - time.time()))
+    text("collect", archive, mine.archives[ENDED])
+    require(ask("audit", archive, "--roster", mine.roster)["missing_gateways"] == 0,
+            "it is awaited though its own folder was read after it stopped")

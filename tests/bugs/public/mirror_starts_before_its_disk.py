@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 from rig import Mine, archived, eventually, must, require, run, text, until
+from rig.disks import real_disk
 from rig.surface import mirror_words
 
 
@@ -15,9 +16,8 @@ def case(folder: Path) -> None:
     archive, own = disk / "archive", mine.archives[0]
     mine.settings[0]["gateway"] |= {"listen": "127.0.2.1", "keep_days": 0}
     mine.settle()
-    for each in (disk, folder / "away"):
-        each.mkdir()
-    must("mount", "-t", "tmpfs", "tmpfs", folder / "away")
+    disk.mkdir()
+    real_disk(folder / "away")
     must("mount", "--bind", folder / "away", disk)
     words = [*mirror_words(mine, archive), "--relieve"]
     until(lambda: run(*words).returncode == 0, "the mirror")

@@ -5,6 +5,7 @@ Right: the first example of docs/surface.md does not hand on that mine's alarm. 
 `--authority`.
 """
 
+import shutil
 from pathlib import Path
 
 import meshtime
@@ -30,3 +31,7 @@ def case(folder: Path) -> None:
     say(done.returncode, done.stdout, done.stderr)
     given = [(line["name"], line["label"], line["caution"]) for line in events(folder / "all") if "label" in line]
     require(not given, f"`mirror` exits {done.returncode}, and `events` gives another mine's alarm: {given}")
+    alone = shutil.copytree(ours.collector, folder / "elsewhere/collector")
+    done = command("mirror", folder / "unchecked", "--key", alone, "--gateway", CABLE)
+    require(done.returncode == 2 and "--authority" in done.stderr and not (folder / "unchecked").exists(),
+            f"with nothing to go by, it exits {done.returncode}: {done.stderr}")
