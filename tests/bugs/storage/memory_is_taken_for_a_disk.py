@@ -14,7 +14,7 @@ from rig.disks import real_disk
 
 def case(folder: Path) -> None:
     mine = Mine(folder, 4)
-    mine.start(0)
+    mine.settle()
     mine.stop()
     places = {name: folder / name for name in ("tmpfs", "ramfs", "overlay", "deep-overlay", "disk", "disk-overlay")}
     for place in places.values():
