@@ -144,7 +144,8 @@ class Collection {
       throw BadInput("--keep-days needs an archive that is no gateway's");
     archive_.keep_roster(given_roster(arguments));
     archive_.prepare_to_add();
-    if (arguments.has("--free") || arguments.has("--keep-days")) identity_ = Archive::keeper_at(archive_.path()).identity;
+    if (arguments.has("--free") || arguments.has("--keep-days"))
+      identity_ = Archive::keeper_at(archive_.path()).identity;
     if (!archive_.is_large() ||
         std::ranges::any_of(sources_, [&](const auto& each) { return is_a_backup(each); }))
       archive_.check_files(jobs_of(arguments));
@@ -327,7 +328,8 @@ class Collection {
     const std::string objection = keeper.identity == identity_ ? archive::Keepers(note).admit(keeper, folder)
                                                                : "another folder has taken its place";
     if (!objection.empty())
-      throw BadInput(fmt::format("it was read, but gives nothing up to {}, as {}", archive_.path().string(), objection));
+      throw BadInput(
+          fmt::format("it was read, but gives nothing up to {}, as {}", archive_.path().string(), objection));
   }
 
   void take_seals(const Archive& other, bool same_history) {
@@ -378,8 +380,9 @@ class Collection {
     const std::lock_guard lock(mutex_);
     unsent_.insert(freed.unsent.begin(), freed.unsent.end());
     if (freed.is_short_of_room)
-      throw BadInput("it is still short of room, as it keeps stamps that have yet to reach a gateway. Mend its way "
-                     "to one, or add --free-unsent");
+      throw BadInput(
+          "it is still short of room, as it keeps stamps that have yet to reach a gateway. Mend its way "
+          "to one, or add --free-unsent");
   }
 
   void show() const {
@@ -432,7 +435,8 @@ class Collection {
                       "into any mirror's",
                       unsent()));
     if (unread_s_)
-      print_row("Own files", fmt::format("each was read or written in the last {} days", *unread_s_ / 86'400 + 1));
+      print_row("Own files",
+                fmt::format("each was read or written in the last {} days", *unread_s_ / 86'400 + 1));
     if (retired_ > 0)
       print_row("Retired", fmt::format("{} segments, which their gateways no longer keep", retired_));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));
@@ -462,7 +466,8 @@ class Collection {
 
 int collect(const Arguments& arguments) {
   if (arguments.has("--free") && !arguments.has("--key")) throw BadInput("--free needs a collector's --key");
-  if (arguments.has("--free-unsent") && !arguments.has("--free")) throw BadInput("--free-unsent needs --free");
+  if (arguments.has("--free-unsent") && !arguments.has("--free"))
+    throw BadInput("--free-unsent needs --free");
   const SourceSearch found = find_sources(arguments);
   ensure_archive(arguments, found.sources);
   return Collection(arguments, found).run();
@@ -485,7 +490,8 @@ void add_collect_command(Commands& commands) {
                    // It lets a device that is cut off go on stamping. Off, as those stamps then miss the
                    // stream. Use it where no gateway will be reached before the disk is full. See
                    // journal/archive/giving-up-a-copy.md.
-                   {"--free-unsent", Parameter::flag, "With --free: where room is short, also what no gateway has yet"},
+                   {"--free-unsent", Parameter::flag,
+                    "With --free: where room is short, also what no gateway has yet"},
                    // It bounds a gateway's disk. Off, as this archive becomes the last copy of what is older.
                    // Use it once this archive is backed up. See journal/archive/retention.md.
                    {"--keep-days", Parameter::optional,

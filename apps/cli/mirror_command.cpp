@@ -120,7 +120,8 @@ void remember_authority(const fs::path& key_file, const Roster& roster) try {
 bool prepare_archive(const Arguments& arguments, const mirror::Plan& plan) {
   const bool exists = inquiry::Archive::exists(plan.archive);
   RosterPtr roster = exists ? open_archive(arguments, "ARCHIVE").roster() : given_roster(arguments);
-  const auto known = roster || arguments.has("--authority") ? std::nullopt : std::optional(authority_at_hand(arguments));
+  const auto known =
+      roster || arguments.has("--authority") ? std::nullopt : std::optional(authority_at_hand(arguments));
   if (!roster) roster = first_roster(plan);
   if (!roster) return false;
   check_authority(arguments, *roster);

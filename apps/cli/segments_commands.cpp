@@ -129,13 +129,15 @@ void add_segments_commands(Commands& commands) {
                    {"FOLDER", Parameter::required, "Where to put them"},
                    {"--keep-days", Parameter::required, "Keep those that were closed in this many days"}}),
        retire_segments});
-  commands.push_back({"segments confirm",
-                      "Say that an archive or a shelf is on the disk that is meant, so that records may be given up to it",
-                      {{"FOLDER", Parameter::required, "An archive's folder, or a shelf"}},
-                      confirm_folder});
-  commands.push_back({"segments lost", "Say that a former gateway's own archive will never be read",
-                      with_trust({folder, {"GATEWAYS", Parameter::required, "Names or numbers, with commas between"}}),
-                      declare_lost});
+  commands.push_back(
+      {"segments confirm",
+       "Say that an archive or a shelf is on the disk that is meant, so that records may be given up to it",
+       {{"FOLDER", Parameter::required, "An archive's folder, or a shelf"}},
+       confirm_folder});
+  commands.push_back(
+      {"segments lost", "Say that a former gateway's own archive will never be read",
+       with_trust({folder, {"GATEWAYS", Parameter::required, "Names or numbers, with commas between"}}),
+       declare_lost});
   commands.push_back(
       {"segments attach", "Copy retired segments back",
        with_trust({folder,

@@ -30,14 +30,15 @@ struct Busy : std::runtime_error {
 /// Locks a file, which it makes if need be, against other processes and threads. Empty if it stays locked.
 Descriptor lock_within(const std::filesystem::path& file, std::chrono::milliseconds patience);
 
-/// Empty if there is no such file. Throws std::system_error if it cannot be read, which shows nothing of what is
-/// in it.
+/// Empty if there is no such file. Throws std::system_error if it cannot be read, which shows nothing of what
+/// is in it.
 std::string text_in(const std::filesystem::path& file);
 
 /// Makes a new one, in one commit.
 void write_database(const std::filesystem::path& file, const std::function<void(Database&)>& fill);
 /// `path` is for the error.
-void write_at(const Descriptor& file, const std::filesystem::path& path, ByteView bytes, std::uint64_t offset);
+void write_at(const Descriptor& file, const std::filesystem::path& path, ByteView bytes,
+              std::uint64_t offset);
 void sync_file(const std::filesystem::path& file);
 /// The same for a file or folder that another program wrote, and may have removed since.
 void sync_if_there(const std::filesystem::path& path);

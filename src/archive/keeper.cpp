@@ -57,7 +57,8 @@ std::uint64_t line_before_0_7(const fs::path& folder) {
 std::optional<Identity> identity_in(const fs::path& folder) {
   std::istringstream text(text_in(folder / kIdentityFile));
   Identity found;
-  return text >> found.line >> found.serial >> found.birthmark >> found.trust ? std::optional(found) : std::nullopt;
+  return text >> found.line >> found.serial >> found.birthmark >> found.trust ? std::optional(found)
+                                                                              : std::nullopt;
 }
 
 Identity write_identity(const fs::path& folder, const fs::path& records, std::uint64_t line, Trust trust) {
@@ -93,7 +94,7 @@ void write_keeper(Writer& out, const Keeper& keeper) {
 
 Keeper read_keeper(Reader& in) {
   const auto word = [&] { return in.word<std::uint64_t>(); };
-  return {word(), word(), word(), word(), Trust(in.varint(static_cast<unsigned>(Trust::confirmed))),
+  return {word(),           word(), word(), word(), Trust(in.varint(static_cast<unsigned>(Trust::confirmed))),
           in.varint(1) != 0};
 }
 
@@ -136,7 +137,8 @@ std::vector<std::string> Keepers::scopes() const {
 std::string Keepers::doubt_of(const Keeper& keeper) const {
   std::vector<Known> all = known_in(note_);
   std::erase_if(all, [&](const Known& each) { return each.scope != scope_; });
-  const auto itself = std::ranges::find(all, keeper.identity, [](auto& each) { return each.keeper.identity; });
+  const auto itself =
+      std::ranges::find(all, keeper.identity, [](auto& each) { return each.keeper.identity; });
   if (itself != all.end()) {
     const bool is_replaced = std::any_of(std::next(itself), all.end(),
                                          [&](const Known& each) { return each.keeper.line == keeper.line; });

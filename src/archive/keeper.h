@@ -1,5 +1,5 @@
-// Who an archive or a shelf is, and whether copies may be given up to it. The giver remembers those that it has
-// given to. See journal/archive/giving-up-a-copy.md.
+// Who an archive or a shelf is, and whether copies may be given up to it. The giver remembers those that it
+// has given to. See journal/archive/giving-up-a-copy.md.
 #pragma once
 
 #include <filesystem>

@@ -49,7 +49,8 @@ class OpenFile {
 
   /// Makes an empty one, for what comes after `first` items, and gives its path. One that is
   /// `for_retiring` may come from the reserve.
-  static std::filesystem::path create(const std::filesystem::path& folder, std::uint64_t first, bool for_retiring = false);
+  static std::filesystem::path create(const std::filesystem::path& folder, std::uint64_t first,
+                                      bool for_retiring = false);
   /// Absent if that is no such file's name.
   static std::optional<std::uint64_t> first_in(const std::string& name);
   /// It has taken no parcel yet.

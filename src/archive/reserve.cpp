@@ -59,7 +59,8 @@ void make_spare(const fs::path& spare, std::uint64_t bytes) {
 fs::path spare_for(const fs::path& folder, std::uint64_t bytes) {
   std::multimap<std::uint64_t, fs::path> spares;
   // In any other folder, a file of that name is somebody else's.
-  for (std::size_t number = 0; number < kMostSpares && !folder.empty() && exists(folder / kAddingLock); ++number) {
+  for (std::size_t number = 0; number < kMostSpares && !folder.empty() && exists(folder / kAddingLock);
+       ++number) {
     if (const std::uint64_t room = room_of(spare_in(folder, number)); room > 0)
       spares.emplace(room, spare_in(folder, number));
   }
@@ -93,8 +94,11 @@ void write_with_reserve(const fs::path& folder, const fs::path& file, std::uint6
   fs::path spare;
   for (int tries = 1;; ++tries) {
     try {
-      const Draft draft(file.parent_path() == folder || file.extension() == OpenFile::kEnding ? file.parent_path() / "draft" : file);
-      spare.empty() ? DraftFile(draft.path(), {}, Publish::new_secret).publish() : fs::rename(spare, draft.path());
+      const Draft draft(file.parent_path() == folder || file.extension() == OpenFile::kEnding
+                            ? file.parent_path() / "draft"
+                            : file);
+      spare.empty() ? DraftFile(draft.path(), {}, Publish::new_secret).publish()
+                    : fs::rename(spare, draft.path());
       if (!fs::is_empty(draft.path())) fs::resize_file(draft.path(), 0);
       fill(draft.path());
       sync_file(draft.path());

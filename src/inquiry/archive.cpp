@@ -179,7 +179,7 @@ bool is_half_made(const fs::path& folder) {
     if (part.stem() == kSegmentsFolder) return files_in(part).size() <= 2;
     const bool draft = part.extension().string().size() == std::string_view(".XXXXXX").size();
     const fs::path name = draft ? part.stem() : part.filename();
-    return name == kRosterFile || name == kMarkFile ||  is_litter(part);
+    return name == kRosterFile || name == kMarkFile || is_litter(part);
   };
   return (fs::exists(folder / kNotesFolder) || has_logs(folder)) &&
          std::all_of(fs::directory_iterator(folder), {}, is_own);
@@ -320,12 +320,15 @@ void Archive::create(const fs::path& path, const Roster& roster, bool is_meant) 
   change_mode(path, fs::perms::owner_all);
   make_folder(path / kNotesFolder, Owner::of_parent);
   archive::Store::create(path / kSegmentsFolder);
-  archive::give_identity(path, path / kSegmentsFolder, is_doubted ? archive::Trust::doubted : archive::Trust::plain);
+  archive::give_identity(path, path / kSegmentsFolder,
+                         is_doubted ? archive::Trust::doubted : archive::Trust::plain);
   save_roster(path / kRosterFile, roster);
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }
 
-archive::Keeper Archive::keeper_at(const fs::path& path) { return archive::identify(path, path / kSegmentsFolder); }
+archive::Keeper Archive::keeper_at(const fs::path& path) {
+  return archive::identify(path, path / kSegmentsFolder);
+}
 
 void Archive::show_shelves() {
   if (excerpt_ || snapshot()->retired().empty()) return;

@@ -28,7 +28,7 @@ struct Ask {
   std::int64_t date_s = 0;     ///< Its host's, if it proves.
   /// The same, which of its key's archives it fills. That is its `Keeper::line`.
   std::uint64_t place = 0;
-  bool wants_tries = false;  ///< Of the retired segments that the news passes over.
+  bool wants_tries = false;               ///< Of the retired segments that the news passes over.
   std::optional<archive::Keeper> keeper;  ///< In a relief. Version 0.6 did not say.
 };
 

@@ -33,8 +33,10 @@ std::string admit(const inquiry::Archive& archive, const Roster& roster, const i
   for (const std::string& scope : keepers.scopes()) {
     const auto first = parse_number<DeviceId>(scope);
     if (first == collector) break;
-    if (const auto entry = first ? roster.entry(*first) : std::nullopt; entry && entry->collector && !entry->revoked)
-      return fmt::format("the key of {} relieves it. Name those that may in gateway.relieved_by", describe_device(roster, *first));
+    if (const auto entry = first ? roster.entry(*first) : std::nullopt;
+        entry && entry->collector && !entry->revoked)
+      return fmt::format("the key of {} relieves it. Name those that may in gateway.relieved_by",
+                         describe_device(roster, *first));
   }
   return keepers.admit(keeper, folder);
 }
@@ -64,16 +66,20 @@ std::optional<Haul> Relief::next_places(const inquiry::Archive& archive) {
   return std::nullopt;
 }
 
-Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key, const Ask& ask) {
+Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key,
+                    const Ask& ask) {
   const auto retention = inquiry::retention_of(archive);
   if (!retention) return {.at_end = true, .problem = "keeps all its records, as it has no gateway.keep_days"};
-  if (!ask.proves || !ask.keeper) return {.at_end = true, .problem = "keeps all its records until this mirror is upgraded"};
+  if (!ask.proves || !ask.keeper)
+    return {.at_end = true, .problem = "keeps all its records until this mirror is upgraded"};
   if (keeper_ != ask.keeper->identity) {
     *this = {};
-    if (const std::string objection = admit(archive, roster, *retention, key, *ask.keeper); !objection.empty())
+    if (const std::string objection = admit(archive, roster, *retention, key, *ask.keeper);
+        !objection.empty())
       return {.at_end = true, .problem = std::string(kGivesNothingUp) + objection};
     keeper_ = ask.keeper->identity;
-    senior_ = slowest_senior(archive, roster, {key, ask.place}, ask.date_s, ask.keeper->trust == archive::Trust::confirmed);
+    senior_ = slowest_senior(archive, roster, {key, ask.place}, ask.date_s,
+                             ask.keeper->trust == archive::Trust::confirmed);
   }
   const std::chrono::days age = retention->age;
   if (segment_ && host_now() > lapses_at_)

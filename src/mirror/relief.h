@@ -24,8 +24,8 @@ class Relief {
   std::optional<Bytes> next_key_;                    ///< Absent once all of it is sent.
   std::set<std::string> sent_;                       ///< In this pass, as are those
   std::set<std::string> listed_;                     ///< whose places were.
-  std::optional<std::uint64_t> keeper_;  ///< The identity of the archive that this pass is for.
-  std::optional<Senior> senior_;  ///< It has yet to take what came after its count.
+  std::optional<std::uint64_t> keeper_;              ///< The identity of the archive that this pass is for.
+  std::optional<Senior> senior_;                     ///< It has yet to take what came after its count.
   std::string problem_;
   HostTime lapses_at_;
 };

@@ -81,7 +81,9 @@ std::optional<Senior> slowest_senior(const inquiry::Archive& archive, const Rost
     const auto entry = each.collector ? roster.entry(*each.collector) : std::nullopt;
     if (!entry || !entry->collector || entry->revoked || (slowest && slowest->count <= each.count)) continue;
     const bool has_same_key = each.collector == own.collector;
-    if (has_same_key && (is_confirmed || std::min(inquiry::date_now(), its_date_s) > each.heard_s + kFinishedAfterS)) continue;
+    if (has_same_key &&
+        (is_confirmed || std::min(inquiry::date_now(), its_date_s) > each.heard_s + kFinishedAfterS))
+      continue;
     slowest = {entry->name.empty() ? to_hex(each.id.key) : std::string(entry->name), each.count};
     if (has_same_key) slowest->name += " into another archive";
   }

@@ -152,7 +152,8 @@ void ArchiveWriter::require_own(bool exists) const {
   if (std::string line; !exists && std::getline(std::ifstream(note_), line) && line == path_.string())
     doubt = "it is gone, and its disk perhaps is not mounted";
   if (doubt.empty()) return;
-  throw std::runtime_error(fmt::format("{} is not used, as {}. To go on with what is there, delete {}", path_.string(), doubt, note_.string()));
+  throw std::runtime_error(fmt::format("{} is not used, as {}. To go on with what is there, delete {}",
+                                       path_.string(), doubt, note_.string()));
 }
 
 void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source) {

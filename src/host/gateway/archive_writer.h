@@ -26,9 +26,8 @@ class ArchiveWriter {
   /// Makes the archive if there is none. `note`, if given, is a file of the gateway's own in which it
   /// remembers which archive is its own, and on which disk. Emulated gateways have none, and only they may
   /// share an archive. Nothing is called once `port` is gone.
-  ArchiveWriter(std::filesystem::path archive, std::filesystem::path note, Port& port,
-                Platform& platform, Archived archived = {},
-                std::optional<inquiry::Retention> keep = std::nullopt);
+  ArchiveWriter(std::filesystem::path archive, std::filesystem::path note, Port& port, Platform& platform,
+                Archived archived = {}, std::optional<inquiry::Retention> keep = std::nullopt);
   ~ArchiveWriter();
   ArchiveWriter(const ArchiveWriter&) = delete;
   ArchiveWriter& operator=(const ArchiveWriter&) = delete;

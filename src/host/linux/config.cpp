@@ -232,7 +232,8 @@ Config load_config(const std::filesystem::path& file) {
     config.ntp_listen = server->address("listen", server->text("listen"), ntp::kPort);
   }
   config.gateway = read_gateway(
-      top.section("gateway", {"archive", "collector_key", "keep_days", "relieved_by", "listen", "peers"}), config.folder);
+      top.section("gateway", {"archive", "collector_key", "keep_days", "relieved_by", "listen", "peers"}),
+      config.folder);
   if (const auto http = top.section("http", {"listen", "within_us"})) config.http = read_http(*http);
   return config;
 }

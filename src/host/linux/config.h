@@ -40,13 +40,14 @@ struct NtpAnchorConfig {
 struct GatewayConfig {
   bool stated = false;  ///< The file has the table. A gateway works without it too.
   std::filesystem::path archive;
-  std::filesystem::path note;  ///< See `ArchiveWriter`.
-  std::filesystem::path folder;      ///< The device's.
+  std::filesystem::path note;    ///< See `ArchiveWriter`.
+  std::filesystem::path folder;  ///< The device's.
   /// Lets the gateway sign as the collector too, so that devices erase on its one archive and do not fill up;
   /// that was not measured. Off, as that archive is then the last copy. Turn it on in a mine with one gateway
   /// whose archive is backed up. See journal/hosts/switches-off-by-default.md.
   std::optional<std::filesystem::path> collector_key;
-  /// It bounds the archive's disk. Off, as a mirror then has the last copy of what is older. Set it once the mirror is backed up. See journal/archive/retention.md.
+  /// It bounds the archive's disk. Off, as a mirror then has the last copy of what is older. Set it once the
+  /// mirror is backed up. See journal/archive/retention.md.
   std::optional<std::chrono::days> keep_days;
   std::vector<std::string> relieved_by;  ///< See `inquiry::Retention`.
   std::optional<Address> listen;

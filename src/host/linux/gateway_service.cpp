@@ -60,7 +60,8 @@ void GatewayService::follow_roster() {
   if (!writer_) {
     std::optional<inquiry::Retention> keep;
     if (config_.keep_days) keep = {*config_.keep_days, config_.relieved_by};
-    writer_ = std::make_unique<ArchiveWriter>(config_.archive, config_.note, *port_, platform_, nullptr, keep);
+    writer_ =
+        std::make_unique<ArchiveWriter>(config_.archive, config_.note, *port_, platform_, nullptr, keep);
   }
   look_at_ = host_now() + kRetryPeriod;
   const auto keep_trying = [this](Trouble& trouble, void (GatewayService::*step)()) {

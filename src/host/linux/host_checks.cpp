@@ -48,7 +48,8 @@ std::vector<std::string> check_folders(const Config& config) {
   std::vector<std::string> found;
   for (const fs::path& folder : {config.folder, config.gateway.archive}) {
     if (found.empty() && is_in_memory(folder))
-      found.push_back(folder.string() + " is kept in memory, so a reboot loses its records. Only a trial allows that");
+      found.push_back(folder.string() +
+                      " is kept in memory, so a reboot loses its records. Only a trial allows that");
   }
   return found;
 }

@@ -65,8 +65,7 @@ void sync_folder(const std::filesystem::path& folder) {
 std::optional<DiskRoom> room_in(const std::filesystem::path& folder) {
   struct statvfs disk {};
   if (statvfs(folder.c_str(), &disk) != 0 || disk.f_blocks == 0) return std::nullopt;
-  return DiskRoom{std::uint64_t{disk.f_bavail} * disk.f_frsize,
-                  (disk.f_flag & ST_RDONLY) != 0};
+  return DiskRoom{std::uint64_t{disk.f_bavail} * disk.f_frsize, (disk.f_flag & ST_RDONLY) != 0};
 }
 
 Descriptor bind_local(const std::filesystem::path& path, int type, mode_t mode) {

@@ -1,5 +1,5 @@
-// What the file system can tell of where a folder is kept. A path that does not exist yet is where the nearest
-// folder above it is. See journal/archive/giving-up-a-copy.md.
+// What the file system can tell of where a folder is kept. A path that does not exist yet is where the
+// nearest folder above it is. See journal/archive/giving-up-a-copy.md.
 #pragma once
 
 #include <cstdint>

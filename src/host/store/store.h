@@ -33,8 +33,8 @@ class Store {
   /// Each start tells of a loss again, until a request says that it is noted.
   /// A full disk still takes erases, and new values for rows that are there.
   std::vector<DiskResult> apply(std::span<const DiskRequest> requests);
-  /// Rewrites a file that has a flipped bit or an old format, or that btrfs copies on writing. Call it after handing results on, so that none
-  /// waits for it.
+  /// Rewrites a file that has a flipped bit or an old format, or that btrfs copies on writing. Call it after
+  /// handing results on, so that none waits for it.
   void tidy();
 
  private:

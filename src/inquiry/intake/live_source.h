@@ -13,7 +13,7 @@ struct Collector {
 
 struct Freed {
   std::size_t spans = 0;
-  std::uint64_t kept = 0;  ///< Its own stamps that stay, as no gateway is known to have them.
+  std::uint64_t kept = 0;         ///< Its own stamps that stay, as no gateway is known to have them.
   bool is_short_of_room = false;  ///< And some stay that would have gone if unsent ones might.
   /// The stamps of each such entry, its own or a neighbour's, that went all the same, as it needs the room.
   std::map<std::pair<LogId, Seq>, std::size_t> unsent;
@@ -33,7 +33,8 @@ class LiveSource final : public Rows {
   /// Of the rows that it has sent so far, in order. Absent if there were none.
   [[nodiscard]] const std::optional<Digest>& digest() const { return digest_; }
   /// Has the device free what the archive proves of these spans, and waits until it has. It keeps
-  /// the stamps and accusations that it may still have to send to a gateway, unless `unsent_too` and it is short of room. It always keeps such alarms.
+  /// the stamps and accusations that it may still have to send to a gateway, unless `unsent_too` and it is
+  /// short of room. It always keeps such alarms.
   Freed free(const std::vector<LogSpan>& spans, const Archive& archive, bool unsent_too);
 
  private:

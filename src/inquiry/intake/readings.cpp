@@ -37,7 +37,8 @@ constexpr std::size_t kNotesKept = 20;
 constexpr Nanos kOldestNote = 30 * kSecond;
 
 constexpr const char* kRunsOn =
-    ". It may have run on after its service: collect its own folder once it is off, or run `meshtime segments lost`";
+    ". It may have run on after its service: collect its own folder once it is off, or run `meshtime "
+    "segments lost`";
 
 /// Version 0.4 wrote a line of its own for that.
 bool reads_again(const Provenance& later, const Provenance& failed) {
@@ -192,11 +193,12 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
       find_replaced_units(gateway, read.reaches, *archive.roster(), findings);
       continue;
     }
-    findings.push_back({.log = kWholeArchive,
-                        .kind = FindingKind::missing_gateway,
-                        .detail = fmt::format("the archive of a gateway, {}, ends before the rest{}",
-                                              describe_device(*archive.roster(), gateway), is_open ? kRunsOn : ""),
-                        .when = {{time}, is_open ? kAllTime.latest : std::max(left, MeshTime{time})}});
+    findings.push_back(
+        {.log = kWholeArchive,
+         .kind = FindingKind::missing_gateway,
+         .detail = fmt::format("the archive of a gateway, {}, ends before the rest{}",
+                               describe_device(*archive.roster(), gateway), is_open ? kRunsOn : ""),
+         .when = {{time}, is_open ? kAllTime.latest : std::max(left, MeshTime{time})}});
   }
 }
 
@@ -400,8 +402,10 @@ Provenance line_of_gateway(DeviceId gateway) {
 
 void abandon_gateway(const Archive& archive, DeviceId gateway) {
   const Roster& roster = *archive.roster();
-  if (std::ranges::count(gateways_of(roster), gateway) == 0 || end_of_service(gateway, roster) == kAllTime.latest) {
-    throw BadInput(fmt::format("{} is no former gateway in this roster: retire it first", describe_device(roster, gateway)));
+  if (std::ranges::count(gateways_of(roster), gateway) == 0 ||
+      end_of_service(gateway, roster) == kAllTime.latest) {
+    throw BadInput(fmt::format("{} is no former gateway in this roster: retire it first",
+                               describe_device(roster, gateway)));
   }
   archive.add_sources({taken_now(kAbandoned, kind_of_source("device", gateway))});
 }

@@ -30,8 +30,8 @@ inline constexpr const char* kCutShort = "its newest file has been cut short";
 std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
 /// Its digest is random, for `Manifest::secret`.
 Provenance line_of_gateway(DeviceId gateway);
-/// Lists that a former gateway's own archive is lost, so that it is owed only until the authority's date. Throws
-/// BadInput for any other device.
+/// Lists that a former gateway's own archive is lost, so that it is owed only until the authority's date.
+/// Throws BadInput for any other device.
 void abandon_gateway(const Archive& archive, DeviceId gateway);
 /// Lines that say that a gateway was read, though no further than a note shows.
 std::vector<Provenance> lines_of_gateway(DeviceId gateway);

@@ -64,7 +64,8 @@ std::optional<Retention> retention_of(const Archive& archive) {
   int days = 0;
   if (!(file >> days)) return std::nullopt;
   Retention retention{std::chrono::days(days)};
-  for (std::string name; file >> name;) retention.relievers.emplace_back(as_text(from_hex(name).value_or(Bytes())));
+  for (std::string name; file >> name;)
+    retention.relievers.emplace_back(as_text(from_hex(name).value_or(Bytes())));
   return retention;
 }
 

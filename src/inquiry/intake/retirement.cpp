@@ -114,13 +114,15 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
   const fs::path& own = archive.store().folder();
   const archive::Keepers keepers(own / archive::kKeepersFile);
   const auto refuse_if = [&](const std::string& objection) {
-    if (!objection.empty()) throw BadInput(fmt::format("nothing is retired to {}, as {}", folder.string(), objection));
+    if (!objection.empty())
+      throw BadInput(fmt::format("nothing is retired to {}, as {}", folder.string(), objection));
   };
   // Whatever a link or a mount calls it.
   const auto is_an_archives = [](const fs::path& file) {
     return file.filename() == archive::kAddingLock || file.extension() == archive::OpenFile::kEnding;
   };
-  refuse_if(std::ranges::any_of(files_in(folder), is_an_archives) ? "an archive keeps its own files there" : "");
+  refuse_if(std::ranges::any_of(files_in(folder), is_an_archives) ? "an archive keeps its own files there"
+                                                                  : "");
   refuse_if(keepers.objection_to(archive::identify(folder, folder), own));
   make_folder(folder);
   archive::give_identity(folder, folder, archive::Trust::plain);
@@ -131,7 +133,9 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
       fs::remove(folder / segment.file(kDataEnding).filename());
       refuse_if(segment.name().text() + " was not copied soundly");
     }
-    refuse_if(archive::identify(folder, folder).identity == shelf.identity ? "" : "another folder has taken its place");
+    refuse_if(archive::identify(folder, folder).identity == shelf.identity
+                  ? ""
+                  : "another folder has taken its place");
   };
   return retire(archive, {.age = age, .secure = copy, .shelf = folder});
 }
@@ -164,20 +168,23 @@ Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> 
   for (const archive::SnapshotPtr now = archive.store().snapshot(); const auto& segment : now->segments) {
     if (segment->cover().mendings == 0 || segment->is_retired()) continue;
     for (const std::string& old : segment->cover().replaces) {
-      if (const auto name = archive::SegmentName::parse(old); name && old != segment->name().text()) bring(*name, false);
+      if (const auto name = archive::SegmentName::parse(old); name && old != segment->name().text())
+        bring(*name, false);
     }
   }
   no_merging = {};
   if (damaged.empty() && done.segments == retired) return done;
   archive.add({});
   for (const archive::SnapshotPtr now = archive.snapshot(); const auto& segment : now->segments) {
-    if (std::ranges::count(damaged, (from / segment->file(kDataEnding).filename()).string()) > 0) segment->check();
+    if (std::ranges::count(damaged, (from / segment->file(kDataEnding).filename()).string()) > 0)
+      segment->check();
   }
   archive.close();
   if (damaged.empty()) return done;
-  throw NotProven(fmt::format("only the sound rows were saved of {}, and {} others were attached. `meshtime audit` "
-                              "says what is missing. A mirror asks for that again; or attach another copy, or `collect` a backup",
-                              fmt::join(damaged, ", "), done.segments));
+  throw NotProven(fmt::format(
+      "only the sound rows were saved of {}, and {} others were attached. `meshtime audit` "
+      "says what is missing. A mirror asks for that again; or attach another copy, or `collect` a backup",
+      fmt::join(damaged, ", "), done.segments));
 }
 
 archive::Places retired_places(const archive::Snapshot& files) {
