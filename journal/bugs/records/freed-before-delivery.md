@@ -24,6 +24,6 @@ Room is judged as it will be once the sent ones are gone. An unsent alarm is nev
 
 None.
 
-## What is left
+## Later
 
-H701: stamps that fill half of a cut-off device still go, and reach `events` only once the collector's archive is collected. To keep them would fill the device, which then refuses new events, and those are lost for good. `tests/bugs/suspects/stamps_freed_for_room_miss_the_stream.py` shows it.
+Stamps that filled half of a cut-off device still went, and missed the stream. To keep them fills the device, which then refuses new events. So that is now the operator's choice, with `--free-unsent`. `tests/bugs/suspects/stamps_freed_for_room_miss_the_stream.py` shows it.

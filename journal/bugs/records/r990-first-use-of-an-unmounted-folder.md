@@ -6,4 +6,6 @@
 
 **Cause.** The guard compares the folder's mount with the one that the same job noted last time. A first use has no note.
 
-**Open.** No fix was tried. `tests/bugs/archive/new_job_gives_records_to_an_unmounted_disk.py` shows it.
+**Fix.** A new archive or shelf in an empty folder of the root disk is given nothing until it is confirmed: see [giving up a copy](../../archive/giving-up-a-copy.md).
+
+**Test.** `tests/bugs/archive/new_job_gives_records_to_an_unmounted_disk.py`.
