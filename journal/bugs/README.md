@@ -249,6 +249,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 
 ## Records
 
+- [A backup of a running device was called damage](records/changed-date-taken-for-changed-bytes.md)
 - [A backup passed over records whose arrivals had rotted](records/backup-passed-over-a-bad-order.md)
 - [A bad index made a retired segment impossible to attach](records/bad-list-forgot-a-retired-segment.md)
 - [A checkpoint took back the news of a dead disk, and a hung disk gave none](records/checkpoint-ends-the-duty.md)
@@ -434,6 +435,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Records were given up to a disk that was not mounted](records/given-up-to-an-unmounted-disk.md)
 - [Relief read back from memory, and from pages that were not on the disk](records/relief-read-back-from-memory.md)
 - [Retiring a buried device stranded its stamps](records/retired-issuers-stamps-stay-exposed.md)
+- [Rot in a backup or on a shelf went unseen, or cost the whole file](records/rot-in-a-backup-or-on-a-shelf.md)
 - [Signing the survey made a near copy clear](records/survey-makes-a-near-copy-clear.md)
 - [Stamps that only holders had stayed out of the archive](records/holders-never-refill-the-archive.md)
 - [The manual's backup emptied itself](records/backup-emptied-itself.md)

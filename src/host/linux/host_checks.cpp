@@ -44,14 +44,9 @@ bool may_set_chips_at_shutdown(const fs::path& root) {
   return !has_systemd(root) || !setter_of_chips(root).empty();
 }
 
-std::vector<std::string> check_folders(const Config& config) {
-  std::vector<std::string> found;
-  for (const fs::path& folder : {config.folder, config.gateway.archive}) {
-    if (found.empty() && is_in_memory(folder))
-      found.push_back(folder.string() +
-                      " is kept in memory, so a reboot loses its records. Only a trial allows that");
-  }
-  return found;
+std::vector<std::string> check_folder(const fs::path& folder) {
+  if (!is_in_memory(folder)) return {};
+  return {folder.string() + " is kept in memory, so a reboot loses its records. Only a trial allows that"};
 }
 
 std::vector<std::string> check_host(const MineRules& rules, const fs::path& root) {

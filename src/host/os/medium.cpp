@@ -80,9 +80,10 @@ bool is_disk_in_memory(const fs::path& device) {
 
 fs::path nearest_existing(const fs::path& path) {
   std::error_code unknown;
-  fs::path found = fs::absolute(path);
+  fs::path found = fs::absolute(path / ".", unknown);
   while (found.has_relative_path() && !fs::exists(found, unknown)) found = found.parent_path();
-  return fs::canonical(found);
+  const fs::path real = fs::canonical(found, unknown);
+  return unknown ? found : real;
 }
 
 bool is_in_memory(const fs::path& folder) {
