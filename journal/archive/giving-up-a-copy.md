@@ -22,7 +22,7 @@ All are in `archive/keeper.cpp`, on facts from `host/os/medium.cpp`.
 
 - **Lasting.** A folder in memory is refused. `MESHTIME_TRIAL=1` lets records be kept there, but even then only memory gives up to memory.
 - **Other.** The two folders of records must differ in inode and birth time. A shelf must have none of an archive's own files.
-- **Meant.** A keeper that the giver knows is accepted, unless a copy of it has since taken its place. A new one is accepted on the volume of the last, or if it is the first, unless it was begun in an empty folder of the root disk. Anything else must be confirmed.
+- **Meant.** A keeper that the giver knows is accepted, unless a copy of it has since taken its place. A new one is accepted on the volume of the last, or if it is the first or the last was on the giver's root disk, unless it was begun in an empty folder of the root disk. Anything else must be confirmed.
 
 The identity is a random number, hashed with the birth of the folder. So a rename keeps it, and no copy has it. A mirror's gateway keeps the note, so the mirror needs nothing writable but its archive. `collect --free` keeps it beside the key, and if it cannot, gives only to a confirmed archive.
 

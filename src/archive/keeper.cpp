@@ -145,8 +145,8 @@ std::string Keepers::doubt_of(const Keeper& keeper) const {
     return is_replaced ? "another has since taken its place, whose disk perhaps is not mounted" : "";
   }
   if (all.empty() || keeper.trust == Trust::confirmed || keeper.volume == all.back().keeper.volume) return {};
-  // Memory is a new volume after each reboot.
-  if (keeper.is_in_memory) return {};
+  // Memory is a new volume after each reboot. And the root disk cannot be the one that is away.
+  if (keeper.is_in_memory || all.back().keeper.volume == volume_of("/")) return {};
   return "it is not on the disk that was last used, which perhaps is not mounted";
 }
 
