@@ -136,7 +136,7 @@ bool is_as_left(sqlite3_file* file) {
   const File& state = ours(file);
   std::array<std::uint8_t, kPageBytes> page{};
   for (std::size_t each = 0; each < state.sums.size(); ++each) {
-    const auto offset = static_cast<sqlite3_int64>(each * kPageBytes);
+    const auto offset = static_cast<sqlite3_int64>(each) * kPageInt;
     if (state.sums[each] != 0 && (read_once(file, page.data(), kPageInt, offset) != SQLITE_OK ||
                                   sum_of(page, each + 1) != state.sums[each] || !has_its_sum(page, each + 1)))
       return false;

@@ -27,5 +27,6 @@ def case(folder: Path) -> None:
         marks = [*archive.glob("*damaged*"), *(name for name in ("sources", "roster")
                                                if (archive / name).read_bytes() != (sound / name).read_bytes())]
         failed = [line for line in trace.read_text().splitlines() if "INJECTED" in line]
-        require(done.returncode >= 0 and not marks and "Damaged" not in done.stdout and set(states(archive)) == {"here"},
+        require(done.returncode >= 0 and not marks and "Damaged" not in done.stdout
+                and set(states(archive)) == {"here"},
                 f"after {failed}: {marks}, {done}")

@@ -25,7 +25,7 @@ def case(folder: Path) -> None:
         bad_sector(min(shelf.glob("0*.db")), page)
         done = command("segments", "attach", archive, shelf)
         saved.append(len(timeline(archive)[1]))
-        require(done.returncode == 1 and saved[-1], f"it exits {done.returncode}, with {saved[-1]} stamps: {done.stderr}")
+        require(done.returncode == 1 and saved[-1], f"exit {done.returncode}, {saved[-1]} stamps: {done.stderr}")
         text("segments", "attach", archive, second)
         require(timeline(archive)[1] == everything, "a sound copy does not bring back the rest")
     assert min(saved) < len(everything)

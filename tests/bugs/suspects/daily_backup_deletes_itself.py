@@ -9,14 +9,14 @@ import time
 from pathlib import Path
 
 from rig import BUILD, SOURCE, archived, must, require, run, status, text, until
+from rig.disks import real_disk
 from rig.hosts import CABLE, CONTROL, Site, command, say
 
 
 def case(folder: Path) -> None:
     mine, archive, backup = Site(folder, 5, reach=4, gateways=[0]), folder / "srv", folder / "backup"
     mine.settings[0]["gateway"] |= {"listen": CABLE, "keep_days": 0}
-    archive.mkdir()
-    must("mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", archive)
+    real_disk(archive)
     recipe = re.findall(r"```sh\n(.*?)```", (SOURCE / "docs/archive.md").read_text(), re.DOTALL)[0].splitlines()[1:]
     daily = "\n".join(recipe).replace("/srv/archive", str(archive)).replace("/mnt/backup/archive", str(backup))
 
