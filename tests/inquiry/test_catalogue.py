@@ -399,4 +399,4 @@ class Retirement(Rig):
                     self.assertLess(call, 50)
                 self.assertEqual((call > 1 or "write" in calls, said == whole), (True, move[0] == "attach"))
         self.assertEqual(*(self.ask("audit", each)["findings"] for each in (archive, self.whole)))
-        self.assertEqual({file.suffix for file in shelf.iterdir()}, {".db"})
+        self.assertEqual({file.suffix or file.name for file in shelf.iterdir()}, {".db", ".identity"})

@@ -90,10 +90,11 @@ start_device() {
   ip -n "device-$1" link set dev eth0 up
   sed -e 's/^# interfaces/interfaces/' -e "s|^folder = .*|folder = \"$(folder_of "$1")\"|" \
     /etc/meshtime/meshtimed.toml >"$config"
+  # These overlays are in memory.
   (
     umask 0027
     exec ip netns exec "device-$1" setpriv --reuid meshtime --regid meshtime --init-groups --no-new-privs \
-      --reset-env meshtimed --config "$config"
+      --reset-env env MESHTIME_TRIAL=1 meshtimed --config "$config"
   ) >"$work/device-$1.log" 2>&1 &
 }
 

@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     text("segments", "mend", kept)
     text("collect", archive, kept, "--keep-days", 0)
     text("segments", "retire", archive, shelf, "--keep-days", 0)
-    [shelved] = shelf.iterdir()
+    [shelved] = shelf.glob("0*")
 
     listing = archive / "segments" / shelved.with_suffix(".list").name
     if not CONTROL:

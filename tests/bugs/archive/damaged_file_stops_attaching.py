@@ -1,4 +1,5 @@
-"""The oldest file on a shelf has a bad sector. `segments attach` must name it, and still bring back the later one."""
+"""The oldest file on a shelf has a bad sector. `segments attach` must name it, save its sound rows, and
+still bring back the later one."""
 
 import shutil
 from pathlib import Path
@@ -13,6 +14,6 @@ def case(folder: Path) -> None:
     for _ in range(2):
         text("segments", "mend", archive)
         text("segments", "retire", archive, shelf, "--keep-days", 0)
-    bad_sector(file := min(shelf.iterdir()), pages_of_rows(file)[0])
-    said = text("segments", "attach", archive, shelf, code=2)
-    require(file.name in said and states(archive) == ["retired", "here"], f"{states(archive)}, after: {said}")
+    bad_sector(file := min(shelf.glob("0*")), pages_of_rows(file)[0])
+    said = text("segments", "attach", archive, shelf, code=1)
+    require(file.name in said and states(archive) == ["here", "here"], f"{states(archive)}, after: {said}")
