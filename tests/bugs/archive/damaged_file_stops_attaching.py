@@ -16,4 +16,5 @@ def case(folder: Path) -> None:
         text("segments", "retire", archive, shelf, "--keep-days", 0)
     bad_sector(file := min(shelf.glob("0*")), pages_of_rows(file)[0])
     said = text("segments", "attach", archive, shelf, code=1)
-    require(file.name in said and states(archive) == ["here", "here"], f"{states(archive)}, after: {said}")
+    require(file.name in said and "1 others" in said and set(states(archive)) == {"here"},
+            f"{states(archive)}, after: {said}")
