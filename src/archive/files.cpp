@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "archive/draft.h"
+#include "common/base/text.h"
 #include "host/os/files.h"
 #include "host/store/raw_file.h"
 
@@ -36,12 +37,28 @@ Descriptor lock_within(const fs::path& file, std::chrono::milliseconds patience)
   return lock;
 }
 
+std::string text_in(const fs::path& file) {
+  constexpr std::uint64_t kMostBytes = 64 << 20;
+  const RawFile opened(file);
+  return std::string(as_text(opened.read(0, std::min(opened.size(), kMostBytes))));
+}
+
 void write_database(const fs::path& file, const std::function<void(Database&)>& fill) {
   publish_file(file, {}, Publish::new_secret);
   Database database(file, Database::Access::device);
   database.begin();
   fill(database);
   database.commit();
+}
+
+void write_at(const Descriptor& file, const fs::path& path, ByteView bytes, std::uint64_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t written = pwrite64(file.get(), bytes.data(), bytes.size(), static_cast<off64_t>(offset));
+    if (written < 0 && errno == EINTR) continue;
+    if (written <= 0) throw_errno("cannot write " + path.string());
+    bytes = bytes.subspan(static_cast<std::size_t>(written));
+    offset += static_cast<std::uint64_t>(written);
+  }
 }
 
 void sync_file(const fs::path& file) {

@@ -9,6 +9,7 @@
 #include <array>
 
 #include "common/base/error.h"
+#include "host/os/files.h"
 #include "host/os/folder.h"
 #include "host/store/old_formats.h"
 #include "host/store/page_sums.h"
@@ -41,6 +42,7 @@ bool is_damage(const std::runtime_error& error) {
 Descriptor open_journal(const fs::path& file) {
   Descriptor journal(open(journal_of(file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!journal) throw_errno("cannot open " + journal_of(file).string());
+  write_in_place(journal);
   return journal;
 }
 
@@ -134,6 +136,8 @@ bool Store::read_round_damage(const DiskRequest& request, std::vector<DiskResult
 void Store::check_untouched() {
   const auto left = std::exchange(modified_, std::nullopt);
   if (!database_ || !left || left == modified_at(held_) || has_gone()) return;
+  // A backup program may have put back only its date.
+  if (database_->is_as_left()) return;
   checked_ = false;
   report_loss(fmt::format("another program wrote to {} while it was in use", file_.string()));
   try {
@@ -153,7 +157,7 @@ void Store::tidy() {
   }
   if (!database_ || read_only_ || !may_rewrite_) return;
   const bool flipped = database_->has_flipped_bit();
-  if (!flipped && database_->version() == kSummedVersion) return;
+  if (!flipped && database_->version() == kSummedVersion && write_in_place(held_)) return;
   if (flipped) report_(fmt::format("a bit of {} had flipped, and nothing is lost", file_.string()));
   may_rewrite_ = attempt([&] {
                    if (database_) rewrite();
