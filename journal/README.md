@@ -104,6 +104,8 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
+| [A copy is given up only to storage that is other, lasting and meant](archive/giving-up-a-copy.md) | Each archive and shelf has an identity inside it, and whoever gives copies up remembers those that it has given to. With the file system's own answers, that replaces the notes of mount points. Nine kinds of wrong storage are now refused by all four jobs that give copies up. The price is one command, `segments confirm`, after a move to another disk. | Stands. |
+| [A full disk is freed from files that are already there](archive/full-disks.md) | Retiring now writes into spare files whose blocks were set aside, and a store on btrfs is rewritten in place. Full ext4, XFS and btrfs disks can then be freed, by root or by the service's user. Version 0.6 failed on all three. | Stands. |
 | [A question costs what its answer holds](archive/catalogue.md) | An index in the user's cache took a timeline of ten seconds from 166 s of processor to 2. | Stands. |
 | [A revocation has a date on each clock](archive/a-revocation-has-a-date-on-each-clock.md) | A revocation was dated on three clocks, and a record held only against its own. | Replaced by [covers](archive/revocation-by-covers.md). |
 | [All that a bundle shows is under its root](archive/all-under-the-root.md) | Findings are leaves under the seal's root, and both verifiers derive every other byte of a bundle. | Stands. |
@@ -141,6 +143,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Changing the voters](hosts/roster-seats.md) | Seats change one at a time, each on proof that a quorum has left the last seating, and only to devices that answer a census. | Stands. |
 | [Chips are judged together](hosts/chips-judged-together.md) | A blackout is timed by the hull of all chips that may have run on, and by none if they disagree or one is missing. | Stands. |
 | [Dark gateways, replugged adapters and IPv6 sources](hosts/networks-that-change.md) | A dark gateway gets one datagram a round, and link-local addresses follow an adapter's name. | Stands. |
+| [Errors that are told to other software](hosts/errors-told-to-other-software.md) | chrony and the miniSEED example each stated an error that nothing proved. Both now state one that holds. | Stands. |
 | [Fitting a small chip](hosts/fitting-a-small-chip.md) | The core builds without exceptions and replays a tape on a Cortex-M4, but misses its goals for code, memory and time. | Stands. |
 | [From kernel timestamps to the counter](hosts/timestamp-conversion.md) | Kernel timestamps are converted at the rate that `adjtimex` declares if the clocks confirm it: 28 µs at 14 hops, against 226. | Stands. |
 | [Holding the firmware image down](hosts/holding-the-image-down.md) | Shared sorts and linker options took tens of kilobytes off the firmware, which still grew to 745 KB. | Stands. |
@@ -163,7 +166,9 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [The store's layout, and what it does about damage](hosts/store-layout.md) | A store is SQLite with a rollback journal and page checksums, at seven times the flash writes of the log that lost rows. | Stands. |
 | [Trying upgrades with real builds](hosts/trying-upgrades.md) | Tests upgrade running daemons from real older builds. From 0.4 the time is away for 22 to 48 s. | Stands. |
 | [Upgrading without a leap](hosts/upgrading.md) | A calendar is believed once for the state of 0.1, so an upgrade does not put the mine 20 minutes ahead. | Partly replaced: since [the ceiling is never lowered](time/saving-every-half-minute.md), a mine [goes through 0.4](../docs/upgrading.md) to keep its time. |
+| [What a chip that leaps shows](hosts/a-chip-that-leaps.md) | No host can tell a pause from a chip that was set or is faulty, but a neighbourhood mostly can. Devices now tell each other of a leap, and drop their bounds only if nothing excludes a pause. A pause behind a corrected date no longer gives false gaps, one wild chip no longer costs the time, and the journal puts the stamps around a pause in doubt. | Stands. |
 | [What a gateway can tell an operator](hosts/control-room.md) | Reports name two neighbours in turn and all that are lost, so a gateway tells dead devices from late ones. | Stands. |
+| [Which NTP servers count](hosts/which-ntp-servers-count.md) | A server now counts only if it shows a receiver of its own, or the anchor's settings name the one behind it. That ended three kinds of false UTC, and the code that followed chains of servers went. The price is one setting for mines whose servers are at stratum 2 or beyond. | Stands. |
 | [Which transmit timestamp is early enough](hosts/transmit-timestamps.md) | A driver's timestamp counts only on interfaces that are known not to copy frames, and the rest pay 3 µs a hop. | Partly replaced: the driver must also be [on a list of early ones](hosts/timestamp-conversion.md), and the daemon [allowed to see filters](../docs/daemon.md#timestamps). |
 | [Zones, in place of reading places](hosts/zones.md) | The authority signs each device's zones, and every doubt takes a device into a GO's question. | Stands. |
 

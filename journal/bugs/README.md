@@ -549,7 +549,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)
 - [A pause that feeds show is missed, or leaves no time](time/news-of-a-pause-stops-short.md)
 - [A shutdown that kills the daemon hides a set chip](time/shutdown-that-kills.md)
-- [A sound device blamed its own clock (T984, open)](time/sound-device-blames-its-clock.md)
+- [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
 - [An empty disk goes back within an era](time/empty-disk-goes-back-within-an-era.md)

@@ -37,6 +37,6 @@ endforeach()
 
 add_test(NAME known_issues COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/open_bugs.py --check)
 add_test(NAME documents COMMAND python3 -B ${PROJECT_SOURCE_DIR}/scripts/documents.py --check)
-add_test(NAME expected_failures COMMAND python3 -B -m unittest -v test_run WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+add_test(NAME expected_failures COMMAND python3 -B -m unittest -v test_run test_known WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(expected_failures PROPERTIES ENVIRONMENT
   "MESHTIME_LIBRARY=$<TARGET_FILE:meshtime_shared>;PYTHONPATH=${PROJECT_SOURCE_DIR}/python:${PROJECT_SOURCE_DIR}/tests/client")
