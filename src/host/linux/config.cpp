@@ -129,13 +129,15 @@ void read_peers(const Section& section, std::uint16_t port, std::size_t most, au
 GatewayConfig read_gateway(const std::optional<Section>& gateway, const std::filesystem::path& folder) {
   GatewayConfig config{.stated = gateway.has_value(),
                        .archive = folder / "archive",
-                       .mount_note = folder / "archive-mount",
+                       .note = folder / "archive-mount",
                        .folder = folder};
   if (!gateway) return config;
   if (gateway->has("archive")) config.archive = folder / gateway->text("archive");
   if (gateway->has("collector_key")) config.collector_key = folder / gateway->text("collector_key");
   if (gateway->has("keep_days"))
     config.keep_days = std::chrono::days(gateway->number("keep_days", 0, 100'000, 1));
+  gateway->only_with("relieved_by", "keep_days");
+  config.relieved_by = gateway->texts("relieved_by");
   read_peers(*gateway, kGatewayPort, kMaxGateways, config);
   // So that all gateways can share one list.
   if (config.listen) std::erase(config.peers, *config.listen);
@@ -180,6 +182,7 @@ void read_anchor(const Section& anchor, Config& config) {
     anchor.fail("socket", "[anchor] must have one of ntp and socket");
   anchor.only_with("error_us", "ntp");
   anchor.only_with("poll_s", "ntp");
+  anchor.only_with("source", "ntp");
   if (anchor.has("socket")) {
     config.feed_socket = config.folder / anchor.text("socket");
     return;
@@ -188,6 +191,7 @@ void read_anchor(const Section& anchor, Config& config) {
   config.ntp_anchor = {.server = anchor.address("ntp", anchor.text("ntp"), ntp::kPort),
                        .error = anchor.number("error_us", 0, 500'000, kMicrosecond)};
   if (anchor.has("poll_s")) config.ntp_anchor->poll = anchor.number("poll_s", 0.1, 1024, kSecond);
+  if (anchor.has("source")) config.ntp_anchor->source = anchor.text("source");
 }
 
 ChronyConfig read_chrony(const Section& chrony, const std::filesystem::path& folder) {
@@ -222,7 +226,7 @@ Config load_config(const std::filesystem::path& file) {
       top.section("radio", {"interfaces", "group", "timestamps", "listen", "peers", "has_floor"});
   if (!radio) top.fail("radio", "[radio] is missing");
   config.radio = read_radio(*radio);
-  if (const auto anchor = top.section("anchor", {"ntp", "error_us", "poll_s", "socket"}))
+  if (const auto anchor = top.section("anchor", {"ntp", "error_us", "poll_s", "source", "socket"}))
     read_anchor(*anchor, config);
   if (const auto chrony = top.section("chrony", {"utc_socket", "mesh_socket"}))
     config.chrony = read_chrony(*chrony, config.folder);
@@ -230,7 +234,8 @@ Config load_config(const std::filesystem::path& file) {
     config.ntp_listen = server->address("listen", server->text("listen"), ntp::kPort);
   }
   config.gateway = read_gateway(
-      top.section("gateway", {"archive", "collector_key", "keep_days", "listen", "peers"}), config.folder);
+      top.section("gateway", {"archive", "collector_key", "keep_days", "relieved_by", "listen", "peers"}),
+      config.folder);
   if (const auto http = top.section("http", {"listen", "within_us"})) config.http = read_http(*http);
   return config;
 }
