@@ -72,6 +72,30 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The daemon on {{ $labels.instance }} does not answer"}
+      # Every other rule is quiet while its metrics are old or gone. The uptime changes with each write, so no
+      # host's date need be right.
+      - alert: MeshtimeMetricsStale
+        expr: meshtime_uptime_seconds == meshtime_uptime_seconds offset 150s
+        labels: {severity: critical}
+        annotations: {summary: "The metrics of {{ $labels.instance }} have stopped changing, so they show no new alarm. Check what writes them, and its disk"}
+      # A host that is no longer scraped at all is let go after an hour.
+      - alert: MeshtimeMetricsGone
+        expr: >-
+          (max_over_time(meshtime_up[1h]) or max_over_time(meshtime_up[7d]) and on (job, instance) up)
+          unless meshtime_up unless on (job, instance) up{job="meshtime"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The metrics of {{ $labels.instance }} are gone. Check its exporter, and the file that it reads"}
+      - alert: MeshtimeNoGatewayWatched
+        expr: absent(meshtime_mine_archiving)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No gateway's metrics arrive, so no alarm in the mine raises an alert"}
+      - alert: MeshtimeHostWarning
+        expr: meshtime_host_warnings > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has trouble with its network, feed or host. `meshtime status` there says what"}
       - alert: MeshtimeBoundWide
         expr: meshtime_half_width_seconds{interval="mine"} > 200e-6
         for: 5m

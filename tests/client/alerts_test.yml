@@ -21,6 +21,7 @@ tests:
       - {series: 'meshtime_neighbours{instance="a", verdict="bad_clock"}', values: 0 1x9}
       - {series: 'meshtime_votes_to_spare{instance="a"}', values: 3 0x9}
       - {series: 'meshtime_disk_failing{instance="a"}', values: 0 1x9}
+      - {series: 'meshtime_host_warnings{instance="a"}', values: 0 1x9}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 0m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -40,6 +41,7 @@ tests:
           - {labels: '{alertname="MeshtimeRecordsNotArchived"}', value: 1}
           - {labels: '{alertname="MeshtimeReportsMissing"}', value: 1}
           - {labels: '{alertname="MeshtimeNoFeed"}', value: 1}
+          - {labels: '{alertname="MeshtimeHostWarning"}', value: 1}
   # What one gateway knows of another that is not scraped, and of the voters.
   - interval: 1m
     input_series:
@@ -62,6 +64,46 @@ tests:
     input_series:
       - {series: 'meshtime_mine_alarm_age_seconds{instance="a", device="3", name="fan", label="gas"}', values: 1+60x12}
       - {series: 'meshtime_mine_alarm_age_seconds{instance="b", device="3", name="fan", label="gas"}', values: 1+60x12}
+      - {series: 'meshtime_mine_archiving{instance="a"}', values: 1x12}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="MeshtimeAlarm", alertstate="firing"})', eval_time: 0m, exp_samples: [{value: 1}]}
       - {expr: ALERTS, eval_time: 11m, exp_samples: []}
+  # Metrics that stop, in each way, beside a gateway whose file is written once a minute and that restarts.
+  - interval: 30s
+    input_series:
+      - {series: 'meshtime_mine_archiving{instance="sound"}', values: 1x200}
+      - {series: 'meshtime_up{instance="sound"}', values: 1x200}
+      - {series: 'meshtime_uptime_seconds{instance="sound"}', values: 60 60 120 120 180 180 5 5 65+30x192}
+      - {series: 'meshtime_uptime_seconds{instance="frozen"}', values: 10 40x199}
+      - {series: 'meshtime_up{job="node", instance="file deleted"}', values: 1 1 stale}
+      - {series: 'up{job="node", instance="file deleted"}', values: 1x200}
+      - {series: 'meshtime_up{job="node", instance="exporter dead"}', values: 1 1 stale}
+      - {series: 'up{job="node", instance="exporter dead"}', values: 1 1 0x198}
+      - {series: 'meshtime_up{job="node", instance="not scraped"}', values: 1 1 stale}
+      - {series: 'up{job="node", instance="not scraped"}', values: 1 1 stale}
+      - {series: 'up{job="node", instance="no meshtime"}', values: 1 1 0x198}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname, instance) (count_over_time(ALERTS{alertstate="firing", severity="critical"}[1h]))
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MeshtimeMetricsStale", instance="frozen"}', value: 1}
+          - {labels: '{alertname="MeshtimeMetricsGone", instance="file deleted"}', value: 1}
+          - {labels: '{alertname="MeshtimeMetricsGone", instance="exporter dead"}', value: 1}
+          - {labels: '{alertname="MeshtimeMetricsGone", instance="not scraped"}', value: 1}
+      - {expr: 'count_over_time(ALERTS{instance="sound"}[2h])', eval_time: 90m, exp_samples: []}
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{instance="frozen"}', value: 1}
+          - {labels: '{instance="file deleted"}', value: 1}
+          - {labels: '{instance="exporter dead"}', value: 1}
+  # Metrics that never came, or only from a device that is no gateway.
+  - interval: 1m
+    input_series:
+      - {series: 'meshtime_up{instance="sensor"}', values: _ _ 1x5}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[1h])
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="MeshtimeNoGatewayWatched", alertstate="firing", severity="critical"}', value: 5}
