@@ -36,6 +36,7 @@ Cells cells_of(const monitor::DeviceView& view) {
           monitor::battery_text(health.battery),
           monitor::software_text(health.software),
           std::to_string(health.roster_version),
+          view.on_the_word_of.empty() ? "-" : view.on_the_word_of,
           view.place};
 }
 
@@ -68,7 +69,7 @@ void print_alarms(const std::vector<ipc::Alarm>& alarms, bool all) {
                            each.place.empty() ? "" : " (" + each.place + ")",
                            each.label.empty() ? "no label" : each.label,
                            each.delay ? ", after " + format_span(*each.delay) + " on its way" : "",
-                           each.data ? "\n    Data: " + data_text(*each.data) : ""));
+                           each.data ? "\n    Data: " + data_for_people(*each.data) : ""));
   }
   if (shown < alarms.size())
     print_line(fmt::format("  and {} earlier, which --attention lists", alarms.size() - shown));
@@ -90,15 +91,16 @@ void print_mine(const monitor::MineView& mine, const ipc::Alarms& alarms, bool o
   if (shown > 0) print_line("\nNeeds attention:");
   for (const monitor::Finding& each : std::span(mine.findings).first(shown)) {
     const std::string who = only_troubled ? each.who(SIZE_MAX) : each.who();
+    const std::string where = only_troubled ? each.where(SIZE_MAX) : each.where();
     print_line(fmt::format("  {}{}: {}\n    To do: {}", who.empty() ? "The mine" : who,
-                           each.where.empty() ? "" : " (" + each.where + ")", each.what, each.remedy));
+                           where.empty() ? "" : " (" + where + ")", each.what, each.remedy));
   }
   if (shown < mine.findings.size())
     print_line(fmt::format("  and {} more, which --attention lists", mine.findings.size() - shown));
   print_batteries(mine);
   if (only_troubled) return;
   std::vector<Cells> all{{"name", "status", "half-width", "group", "last heard", "flags", "backlog", "disk",
-                          "battery", "software", "roster", "place"}};
+                          "battery", "software", "roster", "on the word of", "place"}};
   for (const monitor::DeviceView& view : mine.devices) all.push_back(cells_of(view));
   print_line("");
   print_table(all);

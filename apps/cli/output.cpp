@@ -115,7 +115,7 @@ Json with_cargo(Json json, const std::optional<Bytes>& data, bool urgent) {
 }
 
 void print_cargo(const std::optional<Bytes>& data, bool urgent) {
-  if (data) print_row("Data", fmt::format("\"{}\" ({} bytes)", data_text(*data), data->size()));
+  if (data) print_row("Data", fmt::format("\"{}\" ({} bytes)", data_for_people(*data), data->size()));
   if (urgent) print_row("Urgent", "yes");
 }
 

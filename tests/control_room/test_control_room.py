@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
 import time
@@ -175,6 +176,18 @@ class PageTest(BrowserTest):
         page.click("#findings button")
         self.assertEqual(page.text("#findings .names").count("post-"), 244)
 
+    def test_a_search_says_what_it_hides_and_a_print_hides_nothing(self) -> None:
+        page = self.open(1280)
+        page.type("#find", "post-1234")
+        self.assertRegex(page.text("#attention"), "The search hides 53 findings")
+        self.photograph(page, "search")
+        page.click("#unfound")
+        self.assertIn(STRETCH, page.text("#attention"))
+        page.type("#find", "post-1234")
+        printed = self.print(page)
+        self.assertEqual(printed.count("To do: "), 53)
+        self.assertRegex(printed, "Also at: [^\n]*<b>Level 39, 0 m")
+
     def test_a_print_has_its_date_every_finding_and_every_column(self) -> None:
         page = self.open(718)  # A4, less its margins.
         page.run(REWRITE % "mine.devices.forEach((each) => each.flagged_by = [each.name = 'pump_station_'.repeat(2)])")
@@ -250,6 +263,51 @@ class MapTest(BrowserTest):
         self.raise_alarms()
         until(lambda: page.run("return alarms.length < 8"), "an empty list")
         self.assertEqual((page.text("#alarm-count"), page.errors()), ("4 new alarms", []))
+
+    def test_no_kind_of_alarm_is_hidden_and_no_reading_is_cut(self) -> None:
+        reading = "CH₄ " + "sensor head 2, " * 15 + "45.8"
+        self.raise_alarms(b"1850\tmethane\t" + reading.encode(), *(b"%d\ttremor\t3" % each for each in range(20, 24)))
+        page = self.open(1280)
+        self.assertRegex(page.text("#alarms"), f"methane from post-1850 .*{reading}")
+        page.run("scrollTo(0, document.body.scrollHeight)")
+        page.wait_for("#pinned", f"methane from post-1850 .*{reading}", 20)
+        self.photograph(page, "pinned")
+        labels = [f"kind-{each}-" for each in range(30)]
+        self.raise_alarms(*(b"7\t%s\t%s" % (label.encode(), reading.encode()) for label in labels * 2))
+        page.wait_for("#alarm-count", "^60 new", 20)
+        page.run("scrollTo(0, document.body.scrollHeight)")
+        self.photograph(page, "pinned-many")
+        for box in ("#pinned", "#alarms"):
+            self.assertEqual([label for label in labels if label not in page.text(box)], [], box)
+        self.assertEqual(page.text("#pinned").count("CH₄"), page.text("#pinned").count("45.8"))
+        self.assertTrue(page.run("const pin = document.querySelector('#pinned'); "
+                                 "return pin.scrollHeight <= pin.clientHeight && pin.offsetHeight < innerHeight / 2"))
+        self.assertEqual(page.errors(), [])
+
+    def test_wherever_it_is_scrolled_to_it_says_when_it_is_not_live_and_its_ages_go_on(self) -> None:
+        self.raise_alarms(b"1850\tmethane\tCH4 2.1%")
+        page = self.open(1280)
+        page.run("scrollTo(0, document.body.scrollHeight)")
+        self.server.send_signal(signal.SIGSTOP)
+        page.wait_for("#pinned", "^NOT LIVE: no news of the mine for .* would not show.* methane", 30)
+        self.assertEqual(page.run("return [document.title.slice(0, 8), "
+                                  "document.querySelector('#pinned').getBoundingClientRect().top]"), ["NOT LIVE", 0])
+        page.run("const now = Date.now; Date.now = () => now() + 600000")
+        page.wait_for("#alarms", "Arrived 10 min ago", 30)
+        page.wait_for("#devices", r"was synchronized[^p]* 6\d\d s ago", 30)
+        self.photograph(page, "not-live")
+        page.run("scrollTo(0, 0)")
+        self.photograph(page, "not-live-top")
+        self.server.send_signal(signal.SIGCONT)
+        until(lambda: page.run("return document.title") == "1 new alarm! The mine, from post-0", "the page to live again")
+
+    def test_a_second_tab_learns_which_alarms_were_seen(self) -> None:
+        self.raise_alarms(b"1850\tmethane\tCH4 2.1%")
+        page = self.open(1280)
+        page.run("window.other = open(location.href)")
+        until(lambda: page.run("return other.document.querySelector('#link')?.innerText === 'Live'"), "the second tab")
+        page.run("other.document.querySelector('#seen').click()")
+        page.wait_for("#alarm-count", "^Alarms in the last day: 1", 20)
 
     def test_a_phone_and_a_print_have_the_map_and_every_new_alarm(self) -> None:
         self.raise_alarms(b"5\t%s\t%s" % (b"x" * 64, b"y" * 256),

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "common/base/characters.h"
+#include "common/base/text.h"
 
 namespace meshtime {
 
@@ -31,6 +32,18 @@ std::string data_text(ByteView data) {
   for (const std::uint8_t& byte : data) {
     const bool is_plain = byte >= ' ' && byte <= '~' && byte != '\\';
     text += is_plain ? std::string(1, static_cast<char>(byte)) : "\\x" + to_hex(ByteView(&byte, 1));
+  }
+  return text;
+}
+
+std::string data_for_people(ByteView data) {
+  std::string text;
+  for (std::string_view rest = as_text(data); !rest.empty();) {
+    const std::string_view from = rest;
+    const auto character = take_character(rest);
+    if (!character) return data_text(data);
+    const std::string_view taken = from.substr(0, from.size() - rest.size());
+    text += taken.size() > 1 && !disturbs_a_line(*character) ? std::string(taken) : data_text(bytes_of(taken));
   }
   return text;
 }

@@ -335,16 +335,22 @@ std::vector<Bulletin> AlarmBoard::run(const std::vector<DeviceId>& in_touch, Hos
   return bulletins;
 }
 
+Nanos AlarmBoard::listed_age(const Posted& alarm, HostTime now) const {
+  const Nanos age = now - alarm.arrived;
+  const Nanos most = age < ipc::Alarm::kNewsFor ? ipc::Alarm::kNewsFor - kSecond : kKeptFor;
+  return alarm.restored ? std::max(age, std::min(age + since_saved_, most)) : age;
+}
+
 ipc::Alarms AlarmBoard::list(HostTime now) const {
   ipc::Alarms all{.arrived = arrived_};
   std::vector<const Posted*> newest_first;
   newest_first.reserve(alarms_.size());
   for (const auto& [key, alarm] : alarms_) newest_first.push_back(&alarm);
   std::ranges::sort(newest_first, std::greater(),
-                    [](const Posted* each) { return std::tie(each->arrived, each->id); });
+                    [&](const Posted* each) { return std::tuple(-listed_age(*each, now), each->arrived, each->id); });
   for (const Posted* alarm : newest_first) {
     all.alarms.push_back({to_string(alarm->id), alarm->issuer, alarm->name, alarm->place, alarm->label,
-                          alarm->data, now - alarm->arrived, alarm->delay});
+                          alarm->data, listed_age(*alarm, now), alarm->delay});
   }
   return all;
 }
@@ -374,7 +380,7 @@ Bytes AlarmBoard::save(HostTime now) const {
   return out.take();
 }
 
-void AlarmBoard::restore(ByteView saved, HostTime now, Nanos date) {
+void AlarmBoard::restore(ByteView saved, HostTime now, Nanos date, Nanos since_saved) {
   Reader in(saved);
   // Up to 0.5, the file began with the host's date instead, and was saved only when an alarm came. So that
   // date alone can keep old ones from ringing. It drops none.
@@ -383,6 +389,7 @@ void AlarmBoard::restore(ByteView saved, HostTime now, Nanos date) {
   if (!lists_the_gone)
     now = now - std::clamp<Nanos>(wrapped_difference(date, saved_on), 0, ipc::Alarm::kNewsFor);
   if (lists_the_gone) {
+    since_saved_ = std::clamp<Nanos>(since_saved, 0, kKeptFor);
     for (Reader gone(in.sized()); gone.rest().size() >= sizeof(Key);) note_gone(gone.word<Key>());
   }
   for (Posted last; !in.rest().empty() && alarms_.size() < kMaxAlarms;) {

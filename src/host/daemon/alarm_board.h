@@ -53,9 +53,9 @@ class AlarmBoard {
   /// Grows whenever the board should be saved again.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] Bytes save(HostTime now) const;
-  /// No host's clock is trusted to say how long the gateway was off, so ages are too low until `review`.
-  /// `date` is the host's, since 1970.
-  void restore(ByteView saved, HostTime now, Nanos date = 0);
+  /// No host's clock is trusted to say how long the gateway was off, so until `review` the span `since_saved`
+  /// only adds to the ages that are listed, and ends no alarm's news. `date` is the host's, since 1970.
+  void restore(ByteView saved, HostTime now, Nanos date = 0, Nanos since_saved = 0);
 
  private:
   struct Posted {
@@ -96,6 +96,7 @@ class AlarmBoard {
   void name(Posted& alarm, const Roster& roster, const inquiry::Whereabouts& whereabouts) const;
   /// Absent unless it is new, and stays.
   std::optional<Key> post(Posted alarm, const Roster& roster);
+  [[nodiscard]] Nanos listed_age(const Posted& alarm, HostTime now) const;
   void shed_excess();
   void note_gone(Key key);
   void answer_list(DeviceId to, Reader in, HostTime now);
@@ -108,6 +109,7 @@ class AlarmBoard {
   std::set<Key> gone_;
   std::deque<Key> gone_in_order_;
   bool was_restored_ = false;
+  Nanos since_saved_ = 0;
   Digest reviewed_head_{};
   std::uint64_t changes_ = 0;
   std::map<DeviceId, Partial> partial_;

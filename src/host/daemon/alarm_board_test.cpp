@@ -150,6 +150,17 @@ TEST_F(AlarmBoardTest, AlarmsAgeThroughARestartByMeshTime) {
   EXPECT_EQ(at(1).at(0).age, 65 * kSecond);
 }
 
+TEST_F(AlarmBoardTest, UntilThereIsATimeTheHostsDateGivesAgesButEndsNoNews) {
+  raise(0, 3);
+  const Bytes saved = boards[0].save(now);
+  now = now + 65 * kSecond;
+  boards[1].restore(saved, now, 0, 65 * kSecond);
+  EXPECT_EQ(boards[1].list(now).alarms.at(0).age, 65 * kSecond);
+  boards[2].restore(saved, now, 0, 365 * AlarmBoard::kKeptFor);
+  EXPECT_LT(boards[2].list(now).alarms.at(0).age, ipc::Alarm::kNewsFor);
+  EXPECT_EQ(at(2).at(0).age, 65 * kSecond);
+}
+
 TEST_F(AlarmBoardTest, AnAlarmIsNewsOnEachGatewayWhenThatFirstHasIt) {
   raise(0, 3);
   now = now + 2 * ipc::Alarm::kNewsFor;

@@ -5,9 +5,9 @@
  *     group: ?string, last_heard_s: ?number, flagged_by: string[], backlog: ?number, disk_bytes: ?number,
  *     software: ?string, roster_version: ?number, problems: string[], zones: string[], troubles: string,
  *     oldest_exposed_s: ?number, group_half_width_ns: ?string, role: string, position: ?number[],
- *     neighbours: number[], via: ?number, battery: string}} DeviceRow
+ *     neighbours: number[], via: ?number, battery: string, on_the_word_of: ?string}} DeviceRow
  * @typedef {{kind: string, alarm: boolean, who: string, where: string, what: string, remedy: string,
- *     devices: string[]}} Finding
+ *     devices: string[], places: string[]}} Finding
  * @typedef {{healthy: boolean, verdict: string, summary: string, gateway: string, groups: number,
  *     records: string, oldest_exposed_s: number, findings: Finding[], devices: DeviceRow[],
  *     batteries: string, change_next: string[], alarms: Alarm[], falls: number[][]}} Mine
@@ -20,6 +20,9 @@ const FIRST_ROWS = {
 };
 const rowsShown = {...FIRST_ROWS};
 const FIRST_NAMES = 6;
+const FIRST_PLACES = 3;
+/** The share of the screen that the pinned alarms' readings may cover. */
+const MOST_PINNED = 0.4;
 const SETTLING_MS = 120000;
 /** @type {Set<string>} The findings whose devices are all named. */
 const opened = new Set();
@@ -29,10 +32,15 @@ let alarms = mine.alarms;
 const knowsMine = () => mine.devices.length > 0;
 let knowsAlarms = knowsMine();
 let alarmsAreLive = true;
+let mineIsLive = knowsMine();
+let sinceMine = stopwatch();
+let sinceAlarms = stopwatch();
+/** @type {WeakMap<Alarm, () => number>} For those that the gateway no longer lists. */
+const sinceListed = new WeakMap();
 const READING_MS = 1000;
 /** When each new alarm on the screen came there. Nobody was reaching for the button as the page loaded. */
 let shownSince = new Map(alarms.map((each) => [each.id, -Infinity]));
-const seenAlarms = new SeenAlarms();
+const seenAlarms = new SeenAlarms(showAlarms);
 const map = new MineMap(describeDevice);
 let printing = false;
 let lastWide = {at: -Infinity, summary: ''};
@@ -44,7 +52,14 @@ function halfWidthUs(device) {
 
 /** @param {DeviceRow} device */
 function statusText({status, troubles}) {
-  return troubles.includes(status) ? troubles : [status, troubles].filter(Boolean).join(', ');
+  const text = troubles.includes(status) ? troubles : [status, troubles].filter(Boolean).join(', ');
+  return mineIsLive ? text : `was ${text}`;
+}
+
+/** @param {DeviceRow} device */
+function heardText({last_heard_s: heard, on_the_word_of: gateway}) {
+  if (heard === null) return '–';
+  return show(heard + (mineIsLive ? 0 : Math.round(sinceMine())), 's ago') + (gateway ? `, says ${gateway}` : '');
 }
 
 /** @param {DeviceRow} device */
@@ -56,7 +71,7 @@ function placeOf(device) {
 function describeDevice(each) {
   return `${each.name}${placeOf(each) && ` (${placeOf(each)})`}: ${statusText(each)}. ` +
       `Half-width ${show(halfWidthUs(each), 'µs')}; battery ${each.battery}; ` +
-      `last heard ${show(each.last_heard_s, 's ago')}.`;
+      `last heard ${heardText(each)}.`;
 }
 
 /** @param {string} text */
@@ -99,18 +114,19 @@ function say(id, text) {
  * @param {Item[]} items
  * @param {(parent: HTMLElement, first: Item[]) => void} fill
  * @param {number} printed How many a print must have.
+ * @param {number} least How many the screen must have.
  * @returns {number} How many are left out.
  */
-function showList(id, items, fill, printed) {
+function showList(id, items, fill, printed, least = 0) {
   const fresh = document.createElement('div');
-  const first = items.slice(0, Math.max(rowsShown[id], printing ? printed : 0));
+  const first = items.slice(0, Math.max(rowsShown[id], printing ? printed : least));
   fill(fresh, first);
   morph(byId(id, HTMLElement), fresh);
   const more = byId(`more-${id}`, HTMLButtonElement);
-  more.hidden = items.length <= rowsShown[id];
-  more.textContent = `Show more: ${show(items.length - rowsShown[id])} follow`;
+  more.hidden = items.length === first.length;
+  more.textContent = `Show more: ${show(items.length - first.length)} follow`;
   more.onclick = () => {
-    rowsShown[id] *= 5;
+    rowsShown[id] = 5 * first.length;
     showAlarms();
     showLists();
   };
@@ -125,16 +141,18 @@ function addFindings(parent, findings) {
   for (const each of findings) {
     const row = add(parent, 'p', '', each.alarm ? '' : 'unsure');
     const key = row.dataset.key = `${each.kind} ${each.devices[0]}`;
-    const [more, open] = [each.devices.slice(FIRST_NAMES), printing || opened.has(key)];
+    const [names, places] = [each.devices.slice(FIRST_NAMES), each.places.slice(FIRST_PLACES)];
+    const open = printing || opened.has(key);
     add(row, 'b', `${each.who || 'The mine'}${each.where && ` (${each.where})`}`);
-    if (more.length) {
+    if (names.length || places.length) {
       const button = add(row, 'button', open ? 'Name fewer' : 'Name them all');
       button.dataset.key = 'button';
       button.onclick = () => {
         if (!opened.delete(key)) opened.add(key);
         showLists();
       };
-      add(row, 'span', open ? more.join(', ') : '', 'names').dataset.key = 'names';
+      add(row, 'span', open ? names.join(', ') : '', 'names').dataset.key = 'names';
+      add(row, 'span', open && places.length ? `Also at: ${places.join('; ')}` : '').dataset.key = 'places';
     }
     add(row, 'span', each.what);
     add(row, 'span', `To do: ${each.remedy}`, 'faint');
@@ -153,7 +171,7 @@ function addDevices(parent, devices) {
   /** @param {DeviceRow} each */
   const cells = (each) =>
       [each.name, placeOf(each), statusText(each), show(halfWidthUs(each), 'µs'),
-       show(each.last_heard_s, 's ago'), each.group ?? '–', each.flagged_by.join(', '),
+       heardText(each), each.group ?? '–', each.flagged_by.join(', '),
        each.backlog === null ? 'unknown' : show(each.backlog),
        each.oldest_exposed_s === null ? 'unknown' : show(each.oldest_exposed_s || null, 's'),
        show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.battery,
@@ -180,8 +198,13 @@ function showLists() {
     const concerned = new Set(findings.flatMap((each) => each.devices));
     devices = mine.devices.filter((each) => concerned.has(each.name));
   }
-  byId('attention', HTMLElement).hidden = findings.length === 0;
-  showList('findings', findings, addFindings, findings.length);
+  const listed = printing ? mine.findings : findings;
+  const hidden = mine.findings.length - listed.length;
+  byId('attention', HTMLElement).hidden = mine.findings.length === 0;
+  byId('unfound', HTMLButtonElement).hidden = hidden === 0;
+  byId('unfound', HTMLButtonElement).textContent =
+      `The search hides ${show(hidden)} finding${hidden > 1 ? 's' : ''}: clear it`;
+  showList('findings', listed, addFindings, listed.length);
   const rest =
       showList('devices', devices, addDevices, devices.filter((each) => each.problems.length).length);
   byId('unlisted', HTMLElement).textContent = rest ? `And ${show(rest)} with no known problem.` : '';
@@ -189,31 +212,63 @@ function showLists() {
   map.draw();
 }
 
+/** What the reader must know of the page itself, or nothing while it is live. */
+function notLiveText() {
+  if (mineIsLive) return alarmsAreLive ? '' : 'NOT LIVE: there is no news of alarms, so a new one would not show.';
+  return `NOT LIVE: no news of the mine${knowsMine() ? ` for ${ageText(sinceMine())}` : ''}.` +
+      (alarmsAreLive ? '' : ' A new alarm would not show.');
+}
+
+/**
+ * Keeps in view whatever must not be missed: every label, and each one's newest reading, whole or not at all.
+ * @param {string} heading
+ * @param {Alarm[]} leading
+ */
+function showPinned(heading, leading) {
+  const [pin, fresh] = [byId('pinned', HTMLElement), document.createElement('div')];
+  const isScrolled = byId('alarm-kinds', HTMLElement).getBoundingClientRect().top < 0;
+  const warning = notLiveText();
+  pin.hidden = !warning && !(leading.length && isScrolled);
+  pin.style.position = isScrolled ? '' : 'static';
+  if (pin.hidden) return;
+  if (warning) add(fresh, 'p', warning, 'not-live');
+  if (leading.length && isScrolled) add(fresh, 'p', heading);
+  const kept = fresh.children.length;
+  for (const {label, name, place, data_shown: data} of isScrolled ? leading.slice(0, FIRST_ROWS.findings) : []) {
+    const line = add(fresh, 'p');
+    add(line, 'bdi', label || 'Alarm');
+    add(line, 'bdi', ` from ${name}${place && ` (${place})`} `);
+    add(line, 'bdi', data ?? '');
+  }
+  morph(pin, fresh);
+  while (pin.children.length > kept && pin.offsetHeight > MOST_PINNED * innerHeight) pin.lastChild?.remove();
+}
+
 function showAlarms() {
   const isSeen = (/** @type {Alarm} */ each) => seenAlarms.ids.has(each.id);
   const fresh = repeatsLast(alarms.filter((each) => !isSeen(each)));
-  shownSince =
-      new Map(fresh.slice(0, rowsShown.alarms).map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
+  const labels = countLabels(fresh);
+  shownSince = new Map(fresh.slice(0, Math.max(rowsShown.alarms, labels.size))
+                           .map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
   const count = fresh.length ?
       `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
       `Alarms in the last day: ${alarms.length || (knowsAlarms ? 'none' : 'unknown')}`;
+  // The marks keep a label in another script from reordering the counts.
+  const kinds = [...labels].map(([label, times]) => `\u2068${label || 'no label'}\u2069 (${times})`).join(', ');
   say('alarm-count', alarmsAreLive ? count : `${count}, but there is no news of alarms now`);
-  document.title = `${fresh.length ? `${count}! ` : ''}The mine, from ${mine.gateway}`;
+  say('alarm-kinds', fresh.length > 1 ? kinds : '');
+  document.title = `${notLiveText() && 'NOT LIVE! '}${fresh.length ? `${count}! ` : ''}The mine, from ${mine.gateway}`;
   byId('alarm-box', HTMLElement).className = fresh.length ? 'ringing' : '';
   byId('seen', HTMLButtonElement).hidden = fresh.length === 0;
   /** @type {(parent: HTMLElement, first: Alarm[]) => void} */
   const fill = (parent, first) => {
-    for (const each of first) addAlarm(parent, each, isSeen(each), () => map.goTo(each.device));
+    for (const each of first) {
+      const since = sinceListed.get(each)?.() ?? (alarmsAreLive ? 0 : sinceAlarms());
+      addAlarm(parent, each, each.age_s + since, isSeen(each), () => map.goTo(each.device));
+    }
   };
-  const rest = showList('alarms', [...fresh, ...alarms.filter(isSeen)], fill, fresh.length);
-  const pinned = document.createElement('div');
-  add(pinned, 'p', count);
-  for (const {label, name, place, data_text: data} of fresh.slice(0, FIRST_ROWS.alarms))
-    add(pinned, 'p',
-        `${label || 'Alarm'} from ${name}${place && ` (${place})`} ${(data ?? '').slice(0, 60)}`);
-  const pin = byId('pinned', HTMLElement);
-  morph(pin, pinned);
-  pin.hidden = !fresh.length || byId('alarms', HTMLElement).getBoundingClientRect().top >= 0;
+  const rest = showList('alarms', [...fresh, ...alarms.filter(isSeen)], fill, fresh.length, labels.size);
+  showPinned(`${count}: ${kinds}`, fresh.slice(0, labels.size));
   say('unlisted-alarms', rest ? `And ${show(rest)} that were marked as seen.` : '');
   if (String(fresh.map((each) => each.id)) === String(map.alarms.map((each) => each.id))) return;
   map.alarms = fresh;
@@ -283,15 +338,25 @@ byId('seen', HTMLButtonElement).onclick = () => {
 followAlarms((latest) => {
   alarmsAreLive = latest !== null;
   knowsAlarms = knowsAlarms || alarmsAreLive;
-  // One that the gateway no longer lists stays here until it has been seen.
-  const listed = new Set(latest?.map(({id}) => id));
-  if (latest) alarms = [...latest, ...alarms.filter(({id}) => !listed.has(id) && !seenAlarms.ids.has(id))];
+  if (latest) {
+    // One that the gateway no longer lists stays here until it has been seen.
+    const listed = new Set(latest.map(({id}) => id));
+    const dropped = alarms.filter(({id}) => !listed.has(id) && !seenAlarms.ids.has(id));
+    for (const each of dropped) sinceListed.set(each, sinceListed.get(each) ?? sinceAlarms);
+    [alarms, sinceAlarms] = [[...latest, ...dropped], stopwatch()];
+  }
   showAlarms();
 });
-byId('find', HTMLInputElement).addEventListener('input', () => {
+addEventListener('scroll', showAlarms);
+function search() {
   Object.assign(rowsShown, FIRST_ROWS);
   showLists();
-});
+}
+byId('find', HTMLInputElement).addEventListener('input', search);
+byId('unfound', HTMLButtonElement).onclick = () => {
+  byId('find', HTMLInputElement).value = '';
+  search();
+};
 for (const event of ['beforeprint', 'afterprint']) {
   addEventListener(event, () => {
     printing = map.printing = event === 'beforeprint';
@@ -300,7 +365,11 @@ for (const event of ['beforeprint', 'afterprint']) {
   });
 }
 poll(() => 'mine.json', (/** @type {Mine} */ latest) => {
-  mine = latest;
+  [mine, mineIsLive, sinceMine] = [latest, true, stopwatch()];
   showMine();
   return 'Live';
-}, 2000, knowsMine());
+}, 2000, knowsMine(), () => {
+  mineIsLive = false;
+  showAlarms();
+  if (knowsMine()) showLists();
+});

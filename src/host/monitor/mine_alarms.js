@@ -1,12 +1,18 @@
 // The alarms at the top of a gateway's page. They are fetched apart from the rest, and far more often.
 
 /**
- * @typedef {{id: string, device: number, name: string, place: string, label: string, data_text: ?string,
+ * @typedef {{id: string, device: number, name: string, place: string, label: string, data_shown: ?string,
  *     age_s: number, delay_s: ?number}} Alarm
  */
 
 const ALARM_PAUSE_MS = 400;
 const ALARM_PATIENCE_MS = 5000;
+
+/** Counts seconds. One of these clocks stops while the computer sleeps, and the other can be set back. */
+function stopwatch() {
+  const [date, running] = [Date.now(), performance.now()];
+  return () => Math.max(Date.now() - date, performance.now() - running) / 1000;
+}
 
 /** @param {number} seconds */
 function ageText(seconds) {
@@ -15,20 +21,50 @@ function ageText(seconds) {
 }
 
 /**
- * Puts first the newest of each device and label, so that a run of tremors hides no other alarm.
+ * @param {Alarm[]} alarms
+ * @param {(alarm: Alarm) => string} kindOf
+ */
+function firstOfEach(alarms, kindOf) {
+  const kinds = new Set();
+  return alarms.filter((each) => kinds.size < kinds.add(kindOf(each)).size);
+}
+
+/**
+ * Puts first the newest of each label, and then of each device, so that a run of tremors hides no other alarm.
  * @param {Alarm[]} newestFirst
  */
 function repeatsLast(newestFirst) {
-  const kinds = new Set();
-  const leading = newestFirst.filter((each) => kinds.size < kinds.add(`${each.device} ${each.label}`).size);
-  return [...new Set([...leading, ...newestFirst])];
+  return [...new Set([
+    ...firstOfEach(newestFirst, (each) => each.label),
+    ...firstOfEach(newestFirst, (each) => `${each.device} ${each.label}`), ...newestFirst
+  ])];
+}
+
+/**
+ * How many there are with each label.
+ * @param {Alarm[]} alarms
+ */
+function countLabels(alarms) {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  for (const {label} of alarms) counts.set(label, (counts.get(label) ?? 0) + 1);
+  return counts;
 }
 
 /** The page changes nothing on the gateway, so only this browser knows which alarms its reader has seen. */
 class SeenAlarms {
-  constructor() {
+  /** @param {() => void} onChange For when another tab marks some. */
+  constructor(onChange) {
     /** @type {Set<string>} */
     this.ids = new Set();
+    this.load();
+    addEventListener('storage', () => {
+      this.load();
+      onChange();
+    });
+  }
+
+  load() {
     try {
       this.ids = new Set(localStorage.getItem('seen alarms')?.split(' '));
     } catch {
@@ -50,10 +86,11 @@ class SeenAlarms {
 /**
  * @param {HTMLElement} parent
  * @param {Alarm} alarm
+ * @param {number} ageS
  * @param {boolean} seen
  * @param {() => void} locate
  */
-function addAlarm(parent, alarm, seen, locate) {
+function addAlarm(parent, alarm, ageS, seen, locate) {
   const row = add(parent, 'p', '', seen ? 'seen' : '');
   row.dataset.key = alarm.id;
   add(row, 'button', 'Locate').onclick = locate;
@@ -62,8 +99,8 @@ function addAlarm(parent, alarm, seen, locate) {
   const late = alarm.delay_s === null ? ', and its time is not known' :
       alarm.delay_s >= 10             ? `, after ${ageText(alarm.delay_s)} on its way` :
                                         '';
-  add(row, 'span', ` Arrived ${ageText(alarm.age_s)} ago${late} `, 'faint');
-  if (alarm.data_text !== null) add(row, 'code', alarm.data_text);
+  add(row, 'span', ` Arrived ${ageText(ageS)} ago${late} `, 'faint');
+  if (alarm.data_shown !== null) add(row, 'code', alarm.data_shown);
 }
 
 /** @param {(alarms: ?Alarm[]) => void} take Gets null while the server gives none. */

@@ -90,6 +90,7 @@ void add_device(std::string& text, const DeviceView& view) {
   out.set("group", group_text(health.group), health.group_half_width.has_value());
   out.set("anchored", health.anchored && fresh);
   out.set("last_heard_s", view.heard ? view.heard->age / kSecond : 0, heard);
+  out.set("on_the_word_of", view.on_the_word_of, !view.on_the_word_of.empty());
   out.set("flagged_by", view.flagged_by);
   out.set("backlog", health.backlog, current);
   out.set("oldest_waiting_s", health.backlog_age / kSecond, current);
@@ -116,6 +117,7 @@ Json to_json(const ipc::Alarms& all) {
                       {"label", each.label},
                       {"data", each.data ? Json(to_base64(*each.data)) : Json()},
                       {"data_text", each.data ? Json(data_text(*each.data)) : Json()},
+                      {"data_shown", each.data ? Json(data_for_people(*each.data)) : Json()},
                       {"age_s", each.age / kSecond},
                       {"delay_s", each.delay ? Json(static_cast<double>(*each.delay) / kSecond) : Json()}});
   }
@@ -132,7 +134,8 @@ std::string mine_json(const MineView& mine, const ipc::Alarms& alarms) {
     findings.push_back({{"kind", each.kind},
                         {"alarm", each.alarm},
                         {"who", each.who()},
-                        {"where", each.where},
+                        {"where", each.where()},
+                        {"places", each.places},
                         {"what", each.what},
                         {"remedy", each.remedy},
                         {"devices", each.devices}});

@@ -39,6 +39,12 @@ constexpr std::string_view kForkRemedy = "run `meshtime roster merge` on any run
 
 bool by_name(const std::string& a, const std::string& b) { return strverscmp(a.c_str(), b.c_str()) < 0; }
 
+std::string first_of(std::span<const std::string> all, std::size_t most, std::string_view between,
+                     std::string_view more) {
+  const std::string first = fmt::to_string(fmt::join(all.first(std::min(most, all.size())), between));
+  return all.size() > most ? fmt::format("{} and {} {}", first, all.size() - most, more) : first;
+}
+
 class Judge {
  public:
   Judge(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within, TrueTime date)
@@ -123,6 +129,8 @@ class Judge {
       const auto view = views_.find(heard.device);
       if (view == views_.end()) continue;
       view->second.heard = heard;
+      if (heard.gateway != gateway_ && heard.gateway != heard.device)
+        view->second.on_the_word_of = name_of(heard.gateway);
       if (view->second.health() == nullptr) continue;
       for (const DeviceId accused : std::set(heard.health.accuses.begin(), heard.health.accuses.end())) {
         if (!views_.contains(accused)) continue;
@@ -228,12 +236,12 @@ class Judge {
     std::ranges::sort(devices, by_name,
                       [&](DeviceId each) -> const std::string& { return views_.at(each).name; });
     Finding finding;
-    for (const DeviceId device : devices) finding.devices.push_back(views_.at(device).name);
-    if (devices.empty()) return finding;
-    finding.where = views_.at(devices.front()).place;
-    const std::string& last = views_.at(devices.back()).place;
-    if (last != finding.where && !last.empty())
-      finding.where += (finding.where.empty() ? "" : " ... ") + last;
+    std::set<std::string_view> places{""};
+    for (const DeviceId device : devices) {
+      const DeviceView& view = views_.at(device);
+      finding.devices.push_back(view.name);
+      if (places.insert(view.place).second) finding.places.push_back(view.place);
+    }
     return finding;
   }
 
@@ -583,11 +591,9 @@ std::string DeviceView::troubles() const {
   return fmt::to_string(fmt::join(words, ", "));
 }
 
-std::string Finding::who(std::size_t most) const {
-  const std::span shown = std::span(devices).first(std::min(most, devices.size()));
-  const std::size_t more = devices.size() - shown.size();
-  return fmt::format("{}{}", fmt::join(shown, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
-}
+std::string Finding::who(std::size_t most) const { return first_of(devices, most, ", ", "more"); }
+
+std::string Finding::where(std::size_t most) const { return first_of(places, most, "; ", "more places"); }
 
 std::string_view MineView::verdict() const {
   return healthy ? "Healthy" : std::ranges::any_of(findings, &Finding::alarm) ? "Not healthy" : "Unknown";

@@ -56,6 +56,7 @@ struct DeviceView {
   std::string_view role;  ///< `gateway`, `vehicle` or `fixed`.
   std::optional<Coordinates> position;
   std::optional<HeardDevice> heard;
+  std::string on_the_word_of;        ///< The other gateway that took that report, if another did.
   std::vector<DeviceId> neighbours;  ///< Fixed devices that should hear it, the likeliest first.
   bool silent = false;
   std::string_view fate;  ///< If so: `dead`, `cut off`, or `dead or cut off`.
@@ -89,11 +90,13 @@ struct Finding {
   std::string what;
   std::string remedy;
   std::vector<std::string> devices;  ///< By name.
-  std::string where;                 ///< The places of the first and the last.
+  std::vector<std::string> places;   ///< Theirs, each once.
   bool alarm = true;                 ///< False if it only says what is not known.
 
   /// The first few names.
   [[nodiscard]] std::string who(std::size_t most = 6) const;
+  /// The first few places.
+  [[nodiscard]] std::string where(std::size_t most = 3) const;
 };
 
 struct MineView {

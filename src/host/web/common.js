@@ -102,7 +102,7 @@ function showVerdict(healthy, sentences) {
  * @param {() => string} url
  * @param {(state: State) => string | null} take Returns what `link` should say, or null if nothing is new.
  */
-async function poll(url, take, pauseMs = 500, hasNews = true) {
+async function poll(url, take, pauseMs = 500, hasNews = true, onStale = () => {}) {
   const patienceMs = 5000;
   const link = byId('link', HTMLElement);
   for (let newsAt = hasNews ? performance.now() : -Infinity;;
@@ -112,7 +112,13 @@ async function poll(url, take, pauseMs = 500, hasNews = true) {
     const state =
         await fetch(url(), {signal: request.signal}).then((reply) => reply.json()).catch(() => null);
     clearTimeout(timer);
-    const news = state && take(state);
+    let news = null;
+    try {
+      news = state && take(state);
+    } catch (error) {
+      // A page that has stopped drawing must not go on saying that it is live.
+      console.error(error);
+    }
     if (news) newsAt = performance.now();
     const silentMs = performance.now() - newsAt;
     const stale = !state || silentMs > patienceMs;
@@ -123,6 +129,7 @@ async function poll(url, take, pauseMs = 500, hasNews = true) {
       showVerdict('Unknown.', 'There is no news from the server, so what is shown below is old.');
       link.textContent = `Not live: the server ${state ? 'has no news' : 'does not answer'}. ` +
           (silentMs < Infinity ? `This is how things stood ${Math.round(silentMs / 1000)} s ago.` : '');
+      onStale();
     }
   }
 }

@@ -66,7 +66,9 @@ function show(start) {
 
 function filter(start = 0) {
   const [device, label, only] = FILTERS.map((id) => field(id).value);
-  view.rows = (only === 'unordered' ? new SoundRows(allRows).unordered() : allRows)
+  const ordered = only === 'unordered' ? fullyOrdered() : new Set();
+  view.rows = allRows
+                  .filter((row) => !ordered.has(row))
                   .filter(
                       (row) => (!device || row.name === device) &&
                           row.label.toLowerCase().includes(label.toLowerCase()) &&

@@ -74,6 +74,13 @@ function toRow(cells, index) {
 
 const allRows = data.rows.map(toRow);
 const USUAL_DELAY_NS = 5e9;
+const MOST_RUNS = 16;
+/** For each row, the last with a time whose unordered rows reach up as far as it. */
+const lastOpenWith = new Uint32Array(allRows.length + 1);
+for (const row of allRows) {
+  if (row.time && row.unordered.length) lastOpenWith[row.unordered[0].first] = row.number;
+}
+lastOpenWith.forEach((last, number) => lastOpenWith[number] = Math.max(last, lastOpenWith[number - 1] ?? 0));
 const firstInDoubt = allRows.find((row) => row.doubt)?.number ?? Infinity;
 
 /** @param {number} number */
@@ -123,6 +130,32 @@ function gapWords(row) {
 function runWords(runs) {
   const each = runs.map(({first, last}) => count(first) + (last > first ? ` to ${count(last)}` : ''));
   return `${runs.length > 1 || runs[0].last > runs[0].first ? 'rows' : 'row'} ${each.join(', ')}`;
+}
+
+/**
+ * The rows below that are not shown to have come after it. Their own words say so, but a filter may hide them.
+ * @param {Row} row
+ */
+function openBelow(row) {
+  /** @type {Run[]} */
+  const runs = [];
+  for (const {number, unordered} of allRows.slice(row.number, lastOpenWith[row.number])) {
+    if (!unordered.some(({first, last}) => first <= row.number && row.number <= last)) continue;
+    const last = runs.at(-1);
+    if (last?.last === number - 1) {
+      last.last = number;
+    } else {
+      runs.push({first: number, last: number, exact: false});
+    }
+  }
+  return runs;
+}
+
+/** @param {Row} row */
+function belowWords(row) {
+  const runs = row.doubt || !row.time ? [] : openBelow(row);
+  if (!runs.length) return '';
+  return `Not shown to be before ${runWords(runs.slice(0, MOST_RUNS))}${runs.length > MOST_RUNS ? ', and others' : ''}.`;
 }
 
 /** @param {Row} row */

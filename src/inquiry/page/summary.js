@@ -27,7 +27,7 @@ class SoundRows {
     return !afterOne && this.countIn(row.unordered) === this.upTo[row.number - 1];
   }
 
-  /** Those that are not ordered against some other. */
+  /** Those that are not ordered against some other of them. */
   unordered() {
     const opened = new Int32Array(allRows.length + 2);
     for (const {first, last} of this.rows.flatMap((row) => row.unordered)) {
@@ -37,6 +37,14 @@ class SoundRows {
     for (let number = 1; number <= allRows.length; ++number) opened[number] += opened[number - 1];
     return this.rows.filter((row) => opened[row.number] > 0 || this.countIn(row.unordered) > 0);
   }
+}
+
+/** A row that is in doubt, or has no time, is ordered against nothing. */
+function fullyOrdered() {
+  const sound = new SoundRows(allRows);
+  const ordered = new Set(sound.rows);
+  for (const row of sound.unordered()) ordered.delete(row);
+  return ordered;
 }
 
 /** @param {Row} row */
@@ -71,20 +79,31 @@ function firstWords(sound) {
       .join(' ');
 }
 
-/** @param {SoundRows} sound */
-function unorderedWords(sound) {
-  /** @type {string[]} */
+/**
+ * The first few pairs, of a row below and one in its runs above, and how many there are.
+ * @param {SoundRows} below
+ * @param {SoundRows} above
+ * @param {(run: Run) => boolean} counts
+ */
+function openPairs(below, above, counts) {
+  /** @type {[Row, Row][]} */
   const named = [];
   let pairs = 0;
-  for (const row of sound.rows) {
-    const exact = row.unordered.filter((run) => run.exact);
-    pairs += sound.countIn(exact);
-    for (const {first, last} of named.length < MOST_NAMED ? exact : []) {
-      const others =
-          sound.rows.slice(sound.upTo[first - 1], sound.upTo[last]).slice(0, MOST_NAMED - named.length);
-      named.push(...others.map((other) => `${count(other.number)} and ${count(row.number)}`));
+  for (const row of below.rows) {
+    const runs = row.unordered.filter(counts);
+    pairs += above.countIn(runs);
+    for (const {first, last} of named.length < MOST_NAMED ? runs : []) {
+      for (const other of above.rows.slice(above.upTo[first - 1], above.upTo[last]).slice(0, MOST_NAMED - named.length))
+        named.push([other, row]);
     }
   }
+  return {named, pairs};
+}
+
+/** @param {SoundRows} sound */
+function unorderedWords(sound) {
+  const {named: first, pairs} = openPairs(sound, sound, (run) => run.exact);
+  const named = first.map((pair) => pair.map((row) => count(row.number)).join(' and '));
   const rough = sound.rows.some((row) => sound.countIn(row.unordered.filter((run) => !run.exact)));
   const more = pairs > named.length ? '; and others, which their rows name' : '';
   const words = pairs ?
@@ -101,8 +120,9 @@ function unorderedWords(sound) {
 function hiddenWords(sound) {
   const shown = new Set(sound.rows);
   const hidden = new SoundRows(allRows.filter((row) => !shown.has(row)));
-  const pairs = [[sound, hidden], [hidden, sound]]
-                    .flatMap(([below, above]) => below.rows.map((row) => above.countIn(row.unordered)))
-                    .reduce((sum, each) => sum + each, 0);
-  return pairs ? `Pairs with an event that is not shown, and no proven order: ${count(pairs)}.` : '';
+  const sides = [openPairs(sound, hidden, () => true), openPairs(hidden, sound, () => true)];
+  const pairs = sides[0].pairs + sides[1].pairs;
+  const named = sides.flatMap((side) => side.named).sort((a, b) => a[0].number - b[0].number).slice(0, MOST_NAMED);
+  const words = named.map((pair) => pair.map((row) => shown.has(row) ? `row ${count(row.number)}` : rowName(row)).join(' and '));
+  return pairs ? `Pairs with an event that is not shown, and no proven order: ${count(pairs)}. They are ${words.join('; ')}${pairs > named.length ? '; and others, which their rows name' : ''}.` : '';
 }

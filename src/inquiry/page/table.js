@@ -68,10 +68,25 @@ function timeCell(row) {
       element('small', '', date + (row.cell('reconciled') === '1' ? ', narrowed later' : '')), ...others);
 }
 
+/**
+ * Turns the escapes of UTF-8 back into their characters, if all of it is UTF-8 and they are safe to show.
+ * @param {string} escaped
+ */
+function readable(escaped) {
+  try {
+    return escaped.replace(/(\\x[89a-f][0-9a-f])+/g, (run) => {
+      const text = decodeURIComponent(run.replaceAll('\\x', '%'));
+      return /[\p{C}\p{Zl}\p{Zp}]/u.test(text) ? run : text;
+    });
+  } catch {
+    return escaped;
+  }
+}
+
 /** @param {Row} row */
 function cargo(row) {
   const lines = row.cell('urgent') === '1' ? ['Urgent'] : [];
-  if (row.cell('data_text')) lines.push(`Data: ${row.cell('data_text')}`);
+  if (row.cell('data_text')) lines.push(`Data: ${readable(row.cell('data_text'))}`);
   return lines.map((line) => element('small', '', line));
 }
 
@@ -91,7 +106,7 @@ function drawRow(row, axis) {
           element('small', isWeaklyWitnessed(row) ? 'weak' : '', witnessWords(row))),
       element('td', 'device', row.name, element('small', '', row.cell('place')), ...group),
       element(
-          'td', 'order', orderWords(row), element('small', '', gapWords(row)),
+          'td', 'order', `${orderWords(row)} ${belowWords(row)}`.trim(), element('small', '', gapWords(row)),
           element('small', '', trustWords(row))),
       element('td', 'chart', axis?.draw(row) ?? ''));
   line.id = `row${row.number}`;
