@@ -143,6 +143,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
   const Counter now = platform_.now();
   std::optional<MineReport> report = device_.mine_report(now);
   note_awake(now);
+  if (report) spot_checks_.apply(*report);
   // Its own deafness says nothing of the devices, so it is as if it had just started.
   if (report && resumed_ && now - *resumed_ < std::min(report->listening_for, kSilentAfter)) {
     report->listening_for = now - *resumed_;

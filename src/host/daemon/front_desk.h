@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "host/daemon/alarm_desk.h"
+#include "host/daemon/spot_check_desk.h"
 #include "host/daemon/client_server.h"
 #include "host/daemon/join_list.h"
 #include "host/daemon/log_desk.h"
@@ -27,6 +28,7 @@ class FrontDesk {
   void list_newcomers();
   /// See `AlarmDesk::run`.
   void post_alarms() { alarms_.run(); }
+  void check_hearsay() { spot_checks_.run(device_, platform_.now()); }
   /// Call on each of the device's timers.
   void keep_reading(Counter now);
   /// The same.
@@ -77,6 +79,7 @@ class FrontDesk {
   ClientServer clients_;
   LogDesk logs_;
   AlarmDesk alarms_;
+  SpotCheckDesk spot_checks_;
   NeighbourWatch neighbours_;
   JoinList newcomers_;
   std::unordered_map<std::uint64_t, Pending> pending_;

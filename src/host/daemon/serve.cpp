@@ -181,6 +181,7 @@ class Daemon final : public Port {
     note_status(now);
     desk_.keep_reading(now);
     desk_.note_awake(now);
+    desk_.check_hearsay();
     open_page();
     look_at_disk(now);
   }

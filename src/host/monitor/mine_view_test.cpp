@@ -165,7 +165,7 @@ TEST_F(MineViewTest, AVehicleIsNotDeadForHavingDrivenOnWhileReportsGoAstray) {
   EXPECT_EQ(view().with_problem[0], 1);
 }
 
-TEST_F(MineViewTest, DISABLED_AVehicleThatANeighbourStillHearsIsNotDead) {
+TEST_F(MineViewTest, AVehicleThatANeighbourStillHearsIsNotDead) {
   update(authority.enrol(*roster, std::array{RosterEntry{.key = test_key(9).public_key, .vehicle = true}}));
   report.devices.push_back({6, 4, 130 * kSecond, report.devices[0].health, {0}});
   report.devices[0].health.lost = {6};
@@ -182,6 +182,17 @@ TEST_F(MineViewTest, AnotherGatewaysWordYieldsOnlyToAllTheNeighbours) {
   EXPECT_EQ(view().devices.at(0).status(), "silent");
   report.devices[3].neighbours = {2};
   EXPECT_EQ(view().with_problem[0], 0) << "as beyond a fall";
+}
+
+TEST_F(MineViewTest, AFindingListsItsPlacesWhateverTheOrderOfTheNames) {
+  for (HeardDevice& heard : report.devices) heard.health.too_thin = true;
+  const MineView mine = view();
+  std::set<std::string> places;
+  for (const DeviceView& each : mine.devices) places.insert(each.place);
+  places.erase("");
+  ASSERT_GT(places.size(), 2);
+  EXPECT_THAT(mine.findings.at(0).places, testing::UnorderedElementsAreArray(places));
+  EXPECT_THAT(mine.findings.at(0).where(1), testing::EndsWith(" more places"));
 }
 
 TEST_F(MineViewTest, ADeviceIsNotSilentForAFewMinutesAfterItIsEnrolled) {

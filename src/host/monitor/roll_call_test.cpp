@@ -4,6 +4,8 @@
 
 #include "common/base/random.h"
 #include "device/roster/test_mine.h"
+#include "host/monitor/silence.h"
+#include "host/monitor/spot_checks.h"
 
 namespace meshtime::monitor {
 namespace {
@@ -133,6 +135,47 @@ TEST_F(RollCallTest, ItWaitsForARationAndDoesNotBlameTheDevice) {
   rationed_until = 100 * kSecond;
   EXPECT_THAT(call({5}), testing::IsEmpty());
   EXPECT_EQ(roll.at(5).lack, Response::Lack::rationed);
+}
+
+// Devices from 60 on report to the far gateway, and the three before them have lost 60 and 61.
+TEST_F(RollCallTest, OnlyItsOwnAnswerTellsADeviceBeyondAFallFromADeadOneThatAGatewaySpeaksFor) {
+  report.gateways_in_touch = {kLast};
+  for (HeardDevice& heard : report.devices) heard.gateway = heard.device < 60 ? 0 : kLast;
+  for (const DeviceId device : {57U, 58U, 59U}) report.devices[device].health.lost = {60, 61};
+  std::uint64_t nonce = 0;
+  SpotChecks checks([&] { return ++nonce; });
+  int errands_sent = 0;
+  const auto ask = [&](std::span<const Errand> errands) {
+    Gathered gathered{.hop_time = hop_time};
+    for (const Errand& errand : errands) {
+      ++errands_sent;
+      if (const Bytes answers = answers_to(errand); !answers.empty())
+        gathered.answers.push_back({errand.nonce, now < rationed_until ? Bytes() : answers});
+    }
+    return gathered;
+  };
+  const auto ever_disputed_in = [&](Nanos span) {
+    std::set<DeviceId> disputed;
+    for (const Nanos end = now + span; now < end; now += 250 * kMillisecond) {
+      if (checks.should_look(now)) checks.look(report, roster, 0, now);
+      checks.run(ask, now);
+      MineReport told = report;
+      checks.set_aside_hearsay(told);
+      disputed.merge(disputed_reports(told, *roster, 0));
+    }
+    return disputed;
+  };
+  now = 0;
+  rationed_until = RollCall::kPatience + 5 * kSecond;
+  EXPECT_THAT(ever_disputed_in(60 * kSecond), testing::IsEmpty());
+  errands_sent = 0;
+  EXPECT_THAT(ever_disputed_in(5 * SpotChecks::kAnswerSettlesFor), testing::IsEmpty());
+  EXPECT_LE(errands_sent, 10);
+  dead = {61};
+  EXPECT_THAT(ever_disputed_in(SpotChecks::kAnswerSettlesFor + 60 * kSecond), testing::ElementsAre(61));
+  dead.clear();
+  ever_disputed_in(SpotChecks::kAnswerSettlesFor + 20 * kSecond);
+  EXPECT_THAT(ever_disputed_in(60 * kSecond), testing::IsEmpty());
 }
 
 }  // namespace

@@ -17,6 +17,11 @@ bool has_room(const std::vector<DeviceId>& lost, DeviceId device, const Roster& 
   return lost.size() < kMaxLostInHealth || (!is_vehicle(device) && std::ranges::any_of(lost, is_vehicle));
 }
 
+bool hears(const HeardDevice& heard, DeviceId device) {
+  return heard.age <= kSilentAfter && heard.device != device && std::ranges::count(heard.neighbours, device) > 0 &&
+         std::ranges::count(heard.health.lost, device) == 0;
+}
+
 struct Overdue {
   std::optional<Nanos> age;      ///< Absent if it was never heard.
   std::vector<DeviceId> beside;  ///< Neighbours that are overdue too.
@@ -26,6 +31,7 @@ struct Overdue {
   std::set<DeviceId> mindful;    ///< Those that would say if they had lost it,
   std::set<DeviceId> forgetful;  ///< and those that have restarted since, or have lost too many to name.
   bool is_afar = false;          ///< It is, or last reported to, a gateway that is out of touch.
+  bool is_vehicle = false;
   bool placed = false;
 
   void note(DeviceId device, const HeardDevice& neighbour, bool could_name_it, Nanos listening_for) {
@@ -54,6 +60,7 @@ std::map<DeviceId, Overdue> list_overdue(const MineReport& report, const std::se
 
 void hear_neighbours(std::map<DeviceId, Overdue>& overdue, const MineReport& report, const Roster& roster,
                      const std::set<DeviceId>& expected) {
+  for (auto& [device, each] : overdue) each.is_vehicle = roster.entry(device).value_or(RosterEntry{}).vehicle;
   std::map<DeviceId, const HeardDevice*> fresh;
   for (const HeardDevice& heard : report.devices) {
     if (expected.contains(heard.device) && heard.age <= kSilentAfter) fresh[heard.device] = &heard;
@@ -101,7 +108,8 @@ std::vector<DeviceId> take_those_in_touch(std::map<DeviceId, Overdue>& overdue, 
       devices.push_back(device);
   };
   for (const auto& [device, each] : overdue) {
-    if (each.kept_by > each.lost_by.size()) take(device);
+    // A vehicle is lost by all that it has passed.
+    if (each.kept_by > (each.is_vehicle ? 0 : each.lost_by.size())) take(device);
   }
   for (std::size_t i = 0; i < devices.size(); ++i) {  // NOLINT(modernize-loop-convert): it grows.
     for (const DeviceId next : overdue[devices[i]].beside) {
@@ -155,7 +163,7 @@ std::vector<Silence> explain_silence(const MineReport& report, const Roster& ros
   if (!in_touch.empty()) unexplained[cause_of(starting, blind, true)] = in_touch;
   for (auto& [device, each] : overdue) {
     // Every vehicle is lost by those that it has passed, so that cannot outweigh trouble with the reports.
-    if ((!blind && in_touch.empty()) || !roster.entry(device).value_or(RosterEntry{}).vehicle) continue;
+    if ((!blind && in_touch.empty()) || !each.is_vehicle) continue;
     each.lost_by.clear();
     each.forgetful.clear();
   }
@@ -184,28 +192,42 @@ std::vector<Silence> explain_silence(const MineReport& report, const Roster& ros
   return silences;
 }
 
-std::set<DeviceId> disputed_reports(const MineReport& report, const Roster& roster, DeviceId gateway) {
-  std::map<DeviceId, std::vector<DeviceId>> told_of_loss;  // The gateways that were, once for each neighbour.
-  std::set<DeviceId> kept;
+std::vector<const HeardDevice*> contested_reports(const MineReport& report, const Roster& roster,
+                                                  DeviceId gateway) {
+  // The gateways that were told so, once for each neighbour.
+  std::map<DeviceId, std::vector<DeviceId>> told_of_loss;
+  std::map<DeviceId, std::vector<DeviceId>> told_it_is_heard;
   for (const HeardDevice& heard : report.devices) {
     if (heard.age > kSilentAfter) continue;
-    const std::set lost(heard.health.lost.begin(), heard.health.lost.end());
-    for (const DeviceId device : lost) told_of_loss[device].push_back(heard.gateway);
+    for (const DeviceId device : std::set(heard.health.lost.begin(), heard.health.lost.end()))
+      told_of_loss[device].push_back(heard.gateway);
+  }
+  for (const HeardDevice& heard : report.devices) {
     for (const DeviceId device : heard.neighbours) {
-      if (device != heard.device && !lost.contains(device)) kept.insert(device);
+      if (told_of_loss.contains(device) && hears(heard, device)) told_it_is_heard[device].push_back(heard.gateway);
     }
   }
-  std::set<DeviceId> disputed;
+  std::vector<const HeardDevice*> contested;
   for (const HeardDevice& heard : report.devices) {
-    // One that has been moved is soon named by its new neighbours.
-    if (heard.age > kSilentAfter || heard.gateway == gateway || heard.gateway == heard.device ||
-        heard.running_for < kNeighboursNamed || kept.contains(heard.device) ||
-        roster.entry(heard.device).value_or(RosterEntry{}).vehicle)
+    if (!told_of_loss.contains(heard.device) || heard.age > kSilentAfter || heard.gateway == gateway ||
+        heard.gateway == heard.device || roster.entry(heard.device).value_or(RosterEntry{}).vehicle)
       continue;
     const auto is_another = [&](DeviceId told) { return told != heard.gateway; };
-    if (std::ranges::count_if(told_of_loss[heard.device], is_another) >
-        std::max<int>(roster.rules().tolerated_faults, 1))
-      disputed.insert(heard.device);
+    if (std::ranges::none_of(told_it_is_heard[heard.device], is_another) &&
+        std::ranges::count_if(told_of_loss[heard.device], is_another) >
+            std::max<int>(roster.rules().tolerated_faults, 1))
+      contested.push_back(&heard);
+  }
+  return contested;
+}
+
+std::set<DeviceId> disputed_reports(const MineReport& report, const Roster& roster, DeviceId gateway) {
+  std::set<DeviceId> disputed;
+  for (const HeardDevice* heard : contested_reports(report, roster, gateway)) {
+    // One that has been moved is soon named by its new neighbours.
+    if (heard->running_for >= kNeighboursNamed &&
+        std::ranges::none_of(report.devices, [&](const auto& other) { return hears(other, heard->device); }))
+      disputed.insert(heard->device);
   }
   return disputed;
 }

@@ -33,8 +33,11 @@ std::vector<Silence> explain_silence(const MineReport& report, const Roster& ros
                                      const std::set<DeviceId>& expected,
                                      const std::set<DeviceId>& out_of_touch);
 
-/// The devices that report only by the word of another gateway than this, while all their neighbours have
-/// lost them. More of those than may lie have said so by other ways.
+/// Reports that another gateway than this passes on, though more neighbours than may lie have told yet others
+/// that they have lost the device, and none that it is heard. A fall between two gateways looks just so.
+std::vector<const HeardDevice*> contested_reports(const MineReport& report, const Roster& roster,
+                                                  DeviceId gateway);
+/// The devices of those that no neighbour at all is said to hear.
 std::set<DeviceId> disputed_reports(const MineReport& report, const Roster& roster, DeviceId gateway);
 
 }  // namespace meshtime::monitor

@@ -1,0 +1,48 @@
+#include "host/monitor/spot_checks.h"
+
+#include <algorithm>
+
+#include "host/monitor/silence.h"
+
+namespace meshtime::monitor {
+
+void SpotChecks::look(const MineReport& report, RosterPtr roster, DeviceId gateway, Nanos now) {
+  look_at_ = now + kLookEvery;
+  std::map<DeviceId, Checked> earlier = std::exchange(contested_, {});
+  std::vector<DeviceId> due;
+  for (const HeardDevice* heard : contested_reports(report, *roster, gateway)) {
+    Checked& checked = contested_[heard->device] = earlier[heard->device];
+    checked.gateway = heard->gateway;
+    if (now >= checked.due_at) due.push_back(heard->device);
+  }
+  if (due.empty()) return;
+  std::ranges::stable_sort(due, {}, [&](DeviceId each) { return contested_.at(each).due_at; });
+  due.resize(std::min(due.size(), kMostAtOnce));
+  roster_ = std::move(roster);
+  call_.emplace(report, *roster_, gateway, due, false, nonces_, now);
+}
+
+void SpotChecks::run(const std::function<Gathered(std::span<const Errand>)>& ask, Nanos now) {
+  if (!call_) return;
+  call_->take(ask({}), now);
+  if (const std::vector<Errand> errands = call_->run(now); !errands.empty()) call_->take(ask(errands), now);
+  if (!call_->finished()) return;
+  for (const auto& [device, response] : call_->roll()) {
+    Checked& checked = contested_.at(device);
+    checked.failed_calls = response.answer ? 0 : std::min(checked.failed_calls + 1, kCallsToFail);
+    checked.due_at = now + (checked.failed_calls % kCallsToFail == 0 ? kAnswerSettlesFor : kLookEvery);
+  }
+  call_.reset();
+}
+
+void SpotChecks::set_aside_hearsay(MineReport& report) const {
+  for (HeardDevice& heard : report.devices) {
+    std::erase_if(heard.neighbours, [&](DeviceId device) {
+      const auto found = contested_.find(device);
+      return found != contested_.end() && found->second.failed_calls == kCallsToFail &&
+             found->second.gateway == heard.gateway;
+    });
+  }
+}
+
+}  // namespace meshtime::monitor
