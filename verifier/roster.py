@@ -11,7 +11,7 @@ from .wire import Reader, require, signed_by
 
 VEHICLE, ANCHOR, COLLECTOR, GATEWAY = 1, 2, 4, 8
 ENROL, ROTATE, RETIRE, REVOKE, RESEAT, NEW_ERA, CALENDAR, PLACE, SET_GATEWAY, SPARE, SUCCESSOR = range(1, 12)
-WITHDRAW, SITE, SURVEY, COVER, RENAME, ROLE, CARRY, MERGE = range(12, 20)
+WITHDRAW, SITE, SURVEY, COVER, RENAME, ROLE, CARRY, MERGE, GUARDED_SPARE = range(12, 21)
 FIRST_OPTIONAL = 128
 MAX_DEVICES = 1_000_000
 NEVER = 2**63 - 1
@@ -159,6 +159,8 @@ class Roster:
     frames_per_ks: int
     signer: bytes
     spare: bytes = b""
+    guarded_spares: tuple[bytes, ...] = ()
+    """Empty unless only the spare can replace itself. Then each of these named the next, and it is the last."""
     succession: tuple[int, bytes] | None = None
     """The version that named the signer, and the spare key that signed it."""
     version: int = 1
@@ -365,7 +367,7 @@ def _skip_further_ratings(reader: Reader) -> None:
 
 def _read_founding(reader: Reader) -> Roster:
     magic, form = reader.take(4), reader.u(8)
-    require(magic == b"MTRF" and 1 <= form <= 5, "this is not a roster of format 1 to 5")
+    require(magic == b"MTRF" and 1 <= form <= 6, "this is not a roster of format 1 to 6")
     require(reader.u(32) == 1, "the roster is a draft")
     authority = reader.take(32)
     sealed = reader.i64()
@@ -382,9 +384,12 @@ def _read_founding(reader: Reader) -> Roster:
         places = reader.u(32)
     if form > 2:
         _skip_further_ratings(reader)
-    site_bytes = reader.u(32) if form == 5 else 0
-    if form == 4 or form == 5 and reader.v(1):
+    site_bytes = reader.u(32) if form >= 5 else 0
+    if form == 4 or form >= 5 and reader.v(1):
         roster.spare = reader.take(32)
+    if form == 6:
+        require(roster.spare, "the roster guards a spare that it lacks")
+        roster.guarded_spares = (roster.spare,)
     count = reader.u(32)
     voters = [reader.u(32) for _ in range(reader.u(8))]
     for _ in range(count):
@@ -434,6 +439,10 @@ def _merge(roster: Roster, change: Change) -> None:
     branch = roster.merged[roster.version] = roster.merged.get(roster.version) or _carried_branch(roster)
     require(branch.version < roster.version, "a merge is no later than its branch")
     require(_speaks_for(roster, branch), "a merge is signed by a key that its branch does not accept")
+    if roster.spare in branch.guarded_spares:
+        roster.spare, roster.guarded_spares = branch.spare, branch.guarded_spares
+    require(not branch.guarded_spares or {*roster.guarded_spares} & {*branch.guarded_spares},
+            "a merge drops the spare key that its branch guards")
     numbers = {device.keys[0].public: number for number, device in enumerate(roster.devices)}
     for number, device in enumerate(branch.devices):
         for key in device.keys:
@@ -463,11 +472,11 @@ def _read_update(roster: Roster, reader: Reader) -> None:
                     OtherDates(reader.i64(), reader.u(32), reader.i64(), reader.i64()) if form == 5 else OtherDates())
     kind = reader.u(8)
     items = Reader(reader.take(reader.u(16)))
-    key = roster.spare if kind == SUCCESSOR else roster.signer
+    key = roster.spare if kind in (SUCCESSOR, GUARDED_SPARE) else roster.signer
     require(key and signed_by([key], reader.since(start), reader.take(64)),
             f"version {roster.version} of the roster is not signed by its authority")
-    require((ENROL <= kind <= MERGE or kind >= FIRST_OPTIONAL)
-            and 1 <= items.left() <= {SPARE: 32, SUCCESSOR: 32, CARRY: 2048}.get(kind, 768),
+    require((ENROL <= kind <= GUARDED_SPARE or kind >= FIRST_OPTIONAL)
+            and 1 <= items.left() <= {SPARE: 32, SUCCESSOR: 32, GUARDED_SPARE: 32, CARRY: 2048}.get(kind, 768),
             "an update of the roster is malformed")
     if kind == MERGE:
         _merge(roster, change)
@@ -492,7 +501,12 @@ def _apply(roster: Roster, kind: int, change: Change, items: Reader) -> None:
         elif kind == PLACE:
             _move(roster, change, items)
         elif kind == SPARE:
+            require(not roster.guarded_spares, "a guarded spare key is replaced by the signer")
             roster.spare = items.take(32)
+        elif kind == GUARDED_SPARE:
+            roster.guarded_spares = (*(roster.guarded_spares or (roster.spare,)), items.take(32))
+            roster.spare = roster.guarded_spares[-1]
+            require(len(roster.guarded_spares) <= 64, "the roster has had too many spare keys")
         elif kind == SUCCESSOR:
             roster.signer, roster.succession = items.take(32), (roster.version, roster.spare)
         elif SITE <= kind <= ROLE:

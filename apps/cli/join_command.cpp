@@ -35,14 +35,17 @@ struct JoinState {
 };
 
 /// Makes the key and pins the authority, unless that was done before. A refusal changes nothing.
-void prepare(const fs::path& folder, const PublicKey& authority) {
+void prepare(const fs::path& folder, const PublicKey& authority, const std::optional<PublicKey>& signer) {
   if (exists(folder / kRosterFile) || exists(folder / kRosterCopyFile)) {
-    if (const PublicKey held = roster_or_its_copy(folder)->authority(); held != authority) {
+    const RosterPtr roster = roster_or_its_copy(folder);
+    if (const PublicKey held = roster->authority(); held != authority) {
       throw BadInput(
           fmt::format("this device belongs to the mine of {}. To move it to another, collect its "
                       "records and empty its whole folder",
                       to_hex(held)));
     }
+    if (signer && !has_signed(*roster, *signer))
+      warn("this device already has a roster, which that signer has never signed: it is behind, or a replaced key's");
     return;
   }
   make_folder(folder);
@@ -51,7 +54,7 @@ void prepare(const fs::path& folder, const PublicKey& authority) {
   if (read_key(folder / kKeyFile).public_key == authority)
     throw BadInput(
         "that is this device's own key: give the authority's, which `meshtime roster show` prints");
-  pin_authority(folder, authority);
+  pin_authority(folder, authority, signer);
 }
 
 /// False unless the folder is that of the packaged service.
@@ -109,8 +112,9 @@ int run_join(const Arguments& arguments) {
   const HostTime deadline = host_now() + arguments.seconds("--timeout-s");
   require_access_to_key(folder);
   if (arguments.has("--authority")) {
-    prepare(folder, parse_public_key(arguments.text("--authority")));
-  } else if (!pinned_authority(folder) && !exists(folder / kRosterFile)) {
+    prepare(folder, parse_public_key(arguments.text("--authority")),
+            arguments.has("--signer") ? std::optional(parse_public_key(arguments.text("--signer"))) : std::nullopt);
+  } else if (arguments.has("--signer") || (!pinned_authority(folder) && !exists(folder / kRosterFile))) {
     throw BadInput("give the mine's --authority, which `meshtime roster show` prints");
   }
   const PublicKey key = read_key(folder / kKeyFile).public_key;
@@ -157,6 +161,8 @@ void add_join_command(Commands& commands) {
        "On a new device: make its key, show its fingerprint, and ask its neighbours to let it in",
        {{"--authority", Parameter::optional,
          "The public key that `roster init` printed. Leave it out to see how far the device has come"},
+        {"--signer", Parameter::optional,
+         "After `roster recover`, the key that signs now. The key that it replaced then cannot admit the device"},
         {"--wait", Parameter::flag, "Stay until it has been admitted and runs, not only until it has asked"},
         {"--timeout-s", Parameter::optional, "Exit 1 after this long. The daemon goes on asking", "300"}},
        run_join});

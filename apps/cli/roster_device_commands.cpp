@@ -48,16 +48,29 @@ void require_no_old_daemon(const fs::path& folder) {
       "the running daemon refuses this command, as one of an earlier release does: restart it first");
 }
 
+/// The era that the device is in, or 0 if that is not known.
+std::uint32_t era_in(const fs::path& folder, RunningDevice* daemon) try {
+  return (daemon != nullptr ? daemon->roster() : roster_or_its_copy(folder))->era().number;
+} catch (const std::runtime_error&) {
+  return 0;
+}
+
 // Away from the mine, nothing has checked the clock that dated it.
 void require_no_leap(const fs::path& folder, const Roster& roster) {
-  const auto daemon = roster.era().number > 0 ? RunningDevice::find(folder, roster) : nullptr;
-  const auto lead = daemon ? daemon->lead_of(roster.era().date) : std::nullopt;
-  if (!lead || daemon->roster()->era().number >= roster.era().number) return;
+  if (roster.era().number == 0) return;
+  const auto daemon = RunningDevice::find(folder, roster);
+  if (era_in(folder, daemon.get()) >= roster.era().number) return;
+  const TrueTime date = roster.era().date;
+  const Answer now = daemon ? daemon->now() : Answer{};
+  const bool has_a_time = now.interval || now.group_interval || now.true_interval;
+  const Nanos lead = has_a_time ? daemon->lead_of(date).value_or(0) : date - calendar_now();
+  if (lead < RunningDevice::kLeap) return;
   throw BadInput(fmt::format(
-      "nothing is installed, as its new era is dated {}, which is {} s ahead of this device's time. "
+      "nothing is installed, as its new era is dated {}, which is {} s ahead of {}. "
       "That could never be taken back. Set the authority's clock and sign another era, "
       "or if the date is right, add --era-ahead",
-      zone().format(roster.era().date.ns), *lead / kSecond));
+      zone().format(date.ns), lead / kSecond,
+      has_a_time ? "this device's time" : "this host's date, and the device has no time to check it by"));
 }
 
 int run_install(const Arguments& arguments) {
@@ -66,6 +79,8 @@ int run_install(const Arguments& arguments) {
   if (arguments.has("--authority"))
     require_authority(*roster, parse_public_key(arguments.text("--authority")));
   if (const auto pinned = pinned_authority(folder)) require_authority(*roster, *pinned);
+  if (const auto signer = pinned_signer(folder); signer && awaits_roster(folder) && !has_signed(*roster, *signer))
+    throw NotProven(fmt::format("the key {}, which `meshtime join` was given as --signer, has never signed that roster", to_hex(*signer)));
   require_access_to_key(folder);
   const PublicKey key = read_key(folder / kKeyFile).public_key;
   const auto device = roster->holder(key);
@@ -105,7 +120,7 @@ void add_roster_device_commands(Commands& commands) {
        "On a device: take a roster. A running daemon spreads it to the whole mine",
        {{"ROSTER", Parameter::required, "A copy of the mine's roster file"},
         {"--authority", Parameter::optional, "Refuse a roster that this public key did not sign"},
-        {"--era-ahead", Parameter::flag, "Take a new era that is dated ahead of the running device's time"}},
+        {"--era-ahead", Parameter::flag, "Take a new era that is dated ahead of the device's time, or if it has none, of this host's date"}},
        run_install});
 }
 

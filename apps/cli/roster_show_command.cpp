@@ -34,10 +34,10 @@ struct Step {
 
 Step step_to(const Roster& roster, std::uint32_t version) {
   if (version == roster_format::kFirstVersion) return {.effective = roster.sealed()};
-  constexpr std::array<std::string_view, 20> kNames{"enrol",   "rotate",   "retire", "revoke",  "reseat",
+  constexpr std::array<std::string_view, 21> kNames{"enrol",   "rotate",   "retire", "revoke",  "reseat",
                                                     "era",     "calendar", "place",  "gateway", "spare",
                                                     "recover", "withdraw", "zones",  "survey",  "cover",
-                                                    "rename",  "role",     "branch", "merge",   "other"};
+                                                    "rename",  "role",     "branch", "merge", "spare", "other"};
   Reader section(roster.section(version));
   const roster_format::Update update = roster_format::read_update(section).or_throw<BadInput>();
   Step step{kNames.at(std::min(static_cast<std::size_t>(update.change), kNames.size()) - 1),
@@ -119,6 +119,7 @@ void print_json(const Roster& roster, bool due) {
             .set("authority", to_hex(roster.authority()))
             .set("signer", to_hex(roster.signer()))
             .set("spare", roster.spare() ? Json(to_hex(*roster.spare())) : Json())
+            .set("spare_is_guarded", roster.spare_is_guarded())
             .set("version", roster.version())
             .set("head", to_hex(roster.head()))
             .set("rules", to_json(roster.rules()))
@@ -147,10 +148,11 @@ void print_summary(const Roster& roster, bool due) {
     ++counts[role_of(*entry)];
   }
   print_row("authority", to_hex(roster.authority()));
-  if (roster.signer() != roster.authority()) print_row("signed now by", to_hex(roster.signer()));
+  if (roster.signer() != roster.authority()) print_row("signed now by", to_hex(roster.signer()) + ", which `meshtime join` takes as --signer");
   print_row("spare key", roster.spare()
                              ? to_hex(*roster.spare())
                              : "none, so a lost key cannot be replaced: run `meshtime roster spare`");
+  if (roster.spare() && !roster.spare_is_guarded()) print_row("", kUnguardedSpare);
   print_row("version",
             roster.version() == roster_format::kDraftVersion ? "draft" : std::to_string(roster.version()));
   print_row("devices",

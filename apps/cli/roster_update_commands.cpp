@@ -40,9 +40,13 @@ int run_calendar(const Arguments& arguments) {
 
 int run_spare(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  mine.make_spare(arguments.text("--out"), checked_date(arguments, mine));
-  return report_change(arguments, mine,
-                       "Made a spare key, in place of any other. " + spare_advice(arguments.text("--out")));
+  mine.make_spare(arguments.text("--out"), checked_date(arguments, mine),
+                  arguments.has("--spare") ? arguments.text("--spare") : "");
+  return report_change(
+      arguments, mine,
+      fmt::format("Made a spare key, in place of any other. {} {}", spare_advice(arguments.text("--out")),
+                  mine.roster().spare_is_guarded() ? "Only it can name the next spare, so keep a copy too."
+                                                   : kUnguardedSpare));
 }
 
 int run_recover(const Arguments& arguments) {
@@ -51,8 +55,8 @@ int run_recover(const Arguments& arguments) {
   const Mine mine = Mine::recover(arguments.text("--mine"), arguments.text("--spare"), calendar_now());
   return report_change(arguments, mine,
                        fmt::format("A new {} signs from now on, and the old one no longer counts. The mine "
-                                   "is still known as {}. Put the spare key away again.",
-                                   kAuthorityKeyFile, to_hex(mine.roster().authority())));
+                                   "is still known as {}. Give `meshtime join` --signer {} as well, so that the old key can admit no new device. Put the spare key away again.",
+                                   kAuthorityKeyFile, to_hex(mine.roster().authority()), to_hex(mine.roster().signer())));
 }
 
 }  // namespace
@@ -73,7 +77,9 @@ void add_roster_update_commands(Commands& commands) {
                       run_calendar});
   commands.push_back({"roster spare",
                       "Make a spare key, which can replace the authority's if that is lost",
-                      {mine_parameter(), {"--out", Parameter::required, "The new file to write it to"}},
+                      {mine_parameter(), {"--out", Parameter::required, "The new file to write it to"},
+                       {"--spare", Parameter::optional,
+                        "The present spare key's file. Once that has signed, only a spare can replace a spare"}},
                       run_spare});
   commands.push_back({"roster recover",
                       "Replace a lost authority key, by means of the spare",

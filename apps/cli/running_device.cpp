@@ -126,7 +126,7 @@ std::optional<Nanos> RunningDevice::lead_of(TrueTime date) {
   const Nanos lead = answer.true_interval ? date - answer.true_interval->latest
                      : kept               ? date.ns - kept->latest.ns
                                           : 0;
-  return lead >= 60 * kSecond ? std::optional(lead) : std::nullopt;
+  return lead >= kLeap ? std::optional(lead) : std::nullopt;
 }
 
 Bytes RunningDevice::stamp(const Digest& digest) {

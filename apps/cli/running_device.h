@@ -12,6 +12,9 @@ namespace meshtime::cli {
 /// Calls throw NotProven if the daemon refuses.
 class RunningDevice {
  public:
+  /// An era that is dated so far ahead must be confirmed.
+  static constexpr Nanos kLeap = 60 * kSecond;
+
   /// Null unless a daemon of the roster's mine runs in that folder.
   static std::unique_ptr<RunningDevice> find(const std::filesystem::path& folder, const Roster& roster);
   static bool is_closed_to_user(const std::filesystem::path& folder);

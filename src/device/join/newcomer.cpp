@@ -139,6 +139,7 @@ void Newcomer::finish(const Fetch& fetch) {
   const auto [roster, problem] = read_roster(setup_.spool->view(), setup_.spool, *setup_.scheme);
   const PublicKey& key = setup_.key.public_key;
   if (!problem && roster->authority() == setup_.authority && roster->version() > 0 &&
+      (!setup_.signer || has_signed(*roster, *setup_.signer)) &&
       is_live(*roster, roster->holder(key).value_or(kMaxDevices), key)) {
     roster_ = roster;
   } else {

@@ -83,9 +83,9 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr place(const Roster& roster, std::span<const NewPlace> places) const;
   [[nodiscard]] RosterPtr set_gateways(const Roster& roster, std::span<const DeviceId> devices,
                                        bool gateway) const;
-  /// Replaces any spare key that there was.
+  /// Replaces any spare key that there was. If that one signs, the new one is guarded.
   [[nodiscard]] RosterPtr name_spare(const Roster& roster, const PublicKey& spare) const;
-  /// All that a spare key can do: from then on, only the successor signs.
+  /// The spare signs this. From then on, only the successor signs.
   [[nodiscard]] RosterPtr name_successor(const Roster& roster, const PublicKey& successor) const;
 
  private:

@@ -20,6 +20,7 @@ constexpr std::array kRatings{
 constexpr std::uint8_t kPlainFormat = 2;
 constexpr std::uint8_t kRatedFormat = 3;
 constexpr std::uint8_t kSparedFormat = 4;
+constexpr std::uint8_t kSitedFormat = 5;
 /// From this format on, an update says when it was signed.
 constexpr std::uint8_t kDatedFormat = 3;
 /// Version 0.4's revocations had dates by other clocks too, on which nothing now turns.
@@ -51,7 +52,7 @@ Problem read_further(Reader& in, Ratings& rated) {
 
 bool has_sound_size(const Update& update) {
   const Change change = update.change;
-  if (change < Change::enrol || (change > Change::merge && change < Change::first_optional)) return false;
+  if (change < Change::enrol || (change > Change::guarded_spare && change < Change::first_optional)) return false;
   const std::size_t each = std::max<std::size_t>(item_bytes(change), 1);
   const std::size_t most = change == Change::carry ? kMaxCarriedBytes : kMaxPayloadBytes;
   const std::size_t size = update.items.size();
@@ -91,6 +92,7 @@ std::size_t item_bytes(Change change) {
       return sizeof(DeviceId) + 1;
     case Change::spare:
     case Change::successor:
+    case Change::guarded_spare:
       return sizeof(PublicKey);
     default:
       return 0;
@@ -99,10 +101,10 @@ std::size_t item_bytes(Change change) {
 
 void write_header(Writer& out, const Header& header) {
   const FurtherRatings further = further_of(header.rules.ratings);
-  const bool sited = header.site_bytes > 0;
-  const bool plain = further == further_of({}) && !header.spare && !sited;
+  const bool sited = header.site_bytes > 0 || header.spare;
+  const bool plain = further == further_of({}) && !sited;
   out.raw(kFoundingMagic);
-  out.byte(sited ? kFormat : plain ? kPlainFormat : header.spare ? kSparedFormat : kRatedFormat);
+  out.byte(header.spare_is_guarded ? kFormat : sited ? kSitedFormat : plain ? kPlainFormat : kRatedFormat);
   out.word(header.version);
   out.raw(header.authority);
   write_signed(out, header.effective.ns);
@@ -142,14 +144,16 @@ Checked<Header> read_header(Reader& in) {
   if (format > kPlainFormat) {
     if (Problem problem = read_further(in, header.rules.ratings)) return problem;
   }
-  if (format == kFormat) header.site_bytes = in.word<std::uint32_t>();
-  if (format == kSparedFormat || (format == kFormat && in.varint(1) == 1))
+  if (format >= kSitedFormat) header.site_bytes = in.word<std::uint32_t>();
+  if (format == kSparedFormat || (format >= kSitedFormat && in.varint(1) == 1))
     header.spare = in.array<sizeof(PublicKey)>();
+  header.spare_is_guarded = format == kFormat;
   header.devices = in.word<std::uint32_t>();
   header.voters.resize(in.byte());
   for (DeviceId& voter : header.voters) voter = in.word<DeviceId>();
   if (!in.ok()) return Problem("the roster is cut short in its header");
-  if (header.version > kFirstVersion || header.devices > kMaxDevices || header.places > header.devices) {
+  if (header.version > kFirstVersion || header.devices > kMaxDevices || header.places > header.devices ||
+      (header.spare_is_guarded && !header.spare)) {
     return Problem("the roster's header is damaged");
   }
   return header;

@@ -6,9 +6,9 @@
 
 namespace meshtime::roster_format {
 
-/// A founding list gains a calendar and places in format 2, further ratings in 3, a spare key in 4, and sites
-/// in 5.
-inline constexpr std::uint8_t kFormat = 5;
+/// A founding list gains a calendar and places in format 2, further ratings in 3, a spare key in 4, sites in 5,
+/// and in 6 the rule that its spare is guarded.
+inline constexpr std::uint8_t kFormat = 6;
 inline constexpr std::size_t kEntryBytes = 64;
 /// The flags of an entry.
 inline constexpr unsigned kVehicle = 1, kAnchor = 2, kCollector = 4, kGateway = 8, kParked = 16;
@@ -34,6 +34,7 @@ struct Header {
   std::uint32_t places = 0;  ///< How many items with a place follow the entries, in order of device.
   std::optional<PublicKey> spare;
   std::uint32_t site_bytes = 0;  ///< The size of the blocks of sites that follow the places.
+  bool spare_is_guarded = false;  ///< Only it can replace itself.
 };
 
 enum class Change : std::uint8_t {
@@ -46,8 +47,8 @@ enum class Change : std::uint8_t {
   calendar,
   place,
   gateway,
-  spare,
-  successor,  ///< The only change that the spare key signs.
+  spare,  ///< Only while no spare is guarded.
+  successor,
   withdraw,
   site,
   survey,
@@ -56,12 +57,16 @@ enum class Change : std::uint8_t {
   role,
   carry,  ///< One update of another branch, for the merge that follows.
   merge,
+  guarded_spare,
   /// This and all above are for later releases, to say what an older program may safely pass over.
   first_optional = 128,
 };
 
+inline bool is_signed_by_spare(Change change) {
+  return change == Change::successor || change == Change::guarded_spare;
+}
 /// Whether it changes who may sign.
-inline bool names_a_key(Change change) { return change == Change::spare || change == Change::successor; }
+inline bool names_a_key(Change change) { return change == Change::spare || is_signed_by_spare(change); }
 
 struct Update {
   std::uint32_t version = 0;

@@ -50,7 +50,7 @@ Checked<RosterPtr> Histories::take(ByteView updates, Uptime now) {
     if (!before)
       return Problem("roster update ", update.version, " does not follow from this device's roster");
     // Checked here too, so that a forgery costs no copy of the index.
-    const auto key = update.change == roster_format::Change::successor ? before->spare() : before->signer();
+    const auto key = is_signed_by_spare(update.change) ? before->spare() : before->signer();
     if (!key || !scheme.verify(*key, body, signature))
       return Problem("roster update ", update.version, " is not signed by the mine's authority");
   }

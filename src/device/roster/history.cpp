@@ -12,6 +12,7 @@ namespace {
 
 /// Bounds the work of checking one signature against every key that a device has held.
 constexpr std::size_t kMaxKeysPerDevice = 256;
+constexpr std::size_t kMaxSpares = 64;
 /// The last signature vouches for all before it, but a stranger's updates must not fill the memory first.
 constexpr std::uint32_t kMostUnchecked = 1'024;
 
@@ -45,6 +46,7 @@ Problem RosterHistory::open(ByteView file, std::shared_ptr<const void> owner) {
                        {0, header_.effective, name_from(head_)},
                        header_.authority,
                        header_.spare});
+  if (header_.spare_is_guarded) settings_.back().guarded_spares = {header_.spare.value_or(PublicKey{})};
   for (std::uint32_t index = 0; index < header_.places; ++index) {
     if (Problem problem = check_enrolled(placed_device(index))) return problem;
     if (index > 0 && placed_device(index) <= placed_device(index - 1))
@@ -94,7 +96,7 @@ Problem RosterHistory::append(ByteView updates, Signatures check) {
                      newest());
     }
     const Settings& last = settings_.back();
-    const auto key = update.change == Change::successor ? last.spare : last.signer;
+    const auto key = is_signed_by_spare(update.change) ? last.spare : last.signer;
     const bool due = in.rest().empty() || update.version % kMostUnchecked == 0;
     if (((due && check == Signatures::last) || names_a_key(update.change)) &&
         !(key && scheme_->verify(*key, body, signature))) {
@@ -140,6 +142,7 @@ Problem RosterHistory::apply(const roster_format::Update& update, ByteView secti
     case Change::merge:
     case Change::calendar:
     case Change::spare:
+    case Change::guarded_spare:
     case Change::successor:
       return change_settings(update);
     default:
@@ -163,7 +166,12 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
   if (update.change == Change::enrol || update.change == Change::role) {
     next.has_anchors = true;
   } else if (update.change == Change::spare) {
+    if (!next.guarded_spares.empty()) return Problem("only the spare key can replace this roster's spare");
     next.spare = in.array<sizeof(PublicKey)>();
+  } else if (update.change == Change::guarded_spare) {
+    if (next.guarded_spares.empty()) next.guarded_spares = {next.spare.value_or(PublicKey{})};
+    if (next.guarded_spares.size() == kMaxSpares) return Problem("a roster has at most ", kMaxSpares, " spare keys");
+    next.spare = next.guarded_spares.emplace_back(in.array<sizeof(PublicKey)>());
   } else if (update.change == Change::successor) {
     next.signer = in.array<sizeof(PublicKey)>();
     next.signer_since = update.version;

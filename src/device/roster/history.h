@@ -33,6 +33,8 @@ class RosterHistory {
     PublicKey signer{};
     std::optional<PublicKey> spare;
     std::uint32_t signer_since = 0;  ///< The version in which the spare named it, if one did.
+    /// Empty unless only the spare can replace itself. Then each of these named the next, and it is the last.
+    std::vector<PublicKey> guarded_spares;
   };
   struct Version {
     ByteView section;
@@ -95,6 +97,7 @@ class RosterHistory {
   /// Takes in the branch that the updates before this one carry, and raises the counts in `next` to its.
   Problem merge(const roster_format::Update& update, Settings& next);
   [[nodiscard]] bool speaks_for(const RosterHistory& branch) const;
+  static Problem inherit_spare(const Settings& theirs, Settings& next);
   /// Devices below `shared` were enrolled before the branch parted.
   Problem inherit_keys(const RosterHistory& branch, DeviceId shared, const roster_format::Update& update);
   /// Without those of merged branches.

@@ -42,6 +42,7 @@ Problem RosterHistory::merge(const roster_format::Update& update, Settings& next
         "the other branch does not accept this one's authority key. Merge with the key that the spare named "
         "last");
   }
+  if (Problem problem = inherit_spare(branch->settings_.back(), next)) return problem;
   if (Problem problem = inherit_keys(*branch, at(parted - 1).size, update)) return problem;
   next.era.number = std::max(next.era.number, branch->settings_.back().era.number);
   next.seating = std::max(next.seating, branch->settings_.back().seating);
@@ -67,6 +68,18 @@ bool RosterHistory::speaks_for(const RosterHistory& branch) const {
     if (settings(named).spare == theirs.spare) return true;
   }
   return false;
+}
+
+// Otherwise the signer could part from the history before a spare was guarded or replaced, and merge that away.
+Problem RosterHistory::inherit_spare(const Settings& theirs, Settings& next) {
+  const auto is_theirs = [&](const auto& key) { return std::ranges::count(theirs.guarded_spares, key) > 0; };
+  if (next.spare && is_theirs(*next.spare)) {
+    next.spare = theirs.spare;
+    next.guarded_spares = theirs.guarded_spares;
+  } else if (!theirs.guarded_spares.empty() && std::ranges::none_of(next.guarded_spares, is_theirs)) {
+    return Problem("the other branch has a spare key that only it can replace. Merge from that branch's folder");
+  }
+  return {};
 }
 
 // A device is known across branches by the key with which it was enrolled.

@@ -141,6 +141,8 @@ class Roster {
   /// The key that signs updates: the founding one, until the spare names a successor.
   [[nodiscard]] virtual const PublicKey& signer() const = 0;
   [[nodiscard]] virtual const std::optional<PublicKey>& spare() const = 0;
+  /// Whether only the spare can replace itself. Otherwise the signer can too.
+  [[nodiscard]] virtual bool spare_is_guarded() const = 0;
   [[nodiscard]] virtual std::uint32_t version() const = 0;
   [[nodiscard]] virtual const MineRules& rules() const = 0;
   /// When the roster was first sealed. No feed or calendar that reads earlier is believed.

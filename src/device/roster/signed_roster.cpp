@@ -20,6 +20,7 @@ class SignedRoster final : public Roster {
   [[nodiscard]] const PublicKey& authority() const override { return history_->header().authority; }
   [[nodiscard]] const PublicKey& signer() const override { return settings_->signer; }
   [[nodiscard]] const std::optional<PublicKey>& spare() const override { return settings_->spare; }
+  [[nodiscard]] bool spare_is_guarded() const override { return !settings_->guarded_spares.empty(); }
   [[nodiscard]] std::uint32_t version() const override { return version_; }
   [[nodiscard]] const MineRules& rules() const override { return settings_->rules; }
   [[nodiscard]] TrueTime sealed() const override { return history_->header().effective; }
@@ -187,6 +188,19 @@ Bytes roster_bytes(const Roster& roster, std::uint64_t offset, std::size_t most)
     out.raw(section.first(std::min(section.size(), most - out.view().size())));
   }
   return out.take();
+}
+
+bool has_signed(const Roster& roster, const PublicKey& key) {
+  bool is_signer = false;
+  for (std::uint32_t version = roster_format::kFirstVersion + 1; version <= roster.version(); ++version) {
+    const ByteView section = roster.section(version);
+    Reader in(section);
+    const roster_format::Update update = roster_format::read_update(in).value;
+    if (update.change == Change::successor) is_signer = std::ranges::equal(update.items, key);
+    if (is_signer && !is_signed_by_spare(update.change))
+      return roster.scheme().verify(key, section.first(section.size() - sizeof(Signature)), in.array<sizeof(Signature)>());
+  }
+  return key == roster.authority();
 }
 
 bool is_live(const Roster& roster, DeviceId device, const PublicKey& key) {

@@ -34,7 +34,7 @@ State state_of(const join::Progress& progress) {
   if (progress.word == key_ended)
     return {"key_ended", "A neighbour says that its key has been retired or revoked. It needs a new folder."};
   if (progress.false_rosters > 0)
-    return {"false_roster", "A neighbour sent a roster that is not that authority's. It asks the others."};
+    return {"false_roster", "A neighbour sent a roster that is not that authority's, or that --signer has never signed. It asks the others."};
   if (progress.word == other_mine)
     return {"other_mine", "The neighbours that have answered have another authority. Check that key."};
   return {"unheard", "No neighbour has answered yet."};
@@ -45,12 +45,13 @@ class Joiner final : public RadioPort {
   Joiner(const Config& config, const PublicKey& authority)
       : folder_(config.folder),
         authority_(authority),
+        signer_(pinned_signer(folder_)),
         key_(read_key(folder_ / kKeyFile)),
         loop_([] {}, [this] { signalled_ = true; }),
         wall_(config.host_slew_ppb),
         radio_(config.radio, oscillator_, wall_),
         newcomer_(
-            {key_, authority, kNetwork, random_word(), &ed25519(), std::make_shared<DiskSpool>(folder_)},
+            {key_, authority, kNetwork, random_word(), &ed25519(), std::make_shared<DiskSpool>(folder_), signer_},
             now()),
         socket_(bind_local(folder_ / ipc::kJoiningSocketFile, SOCK_STREAM, 0660)) {
     listen(socket_.get(), SOMAXCONN);
@@ -69,7 +70,7 @@ class Joiner final : public RadioPort {
       if (notifier_.next_wake() <= host_now()) notifier_.on_wake();
       if (next_look_ <= host_now() || (newcomer_.roster() && unsaved_.empty())) {
         look_round();
-        if (!awaits_roster(folder_) || pinned_authority(folder_) != authority_) return;
+        if (!awaits_roster(folder_) || !is_still_pinned()) return;
       }
       const Nanos wait = std::min(newcomer_.next_timer(), now() + kSecond) - now();
       loop_.set_timer(std::min({host_now() + wait, next_look_, notifier_.next_wake()}));
@@ -87,11 +88,15 @@ class Joiner final : public RadioPort {
   void unwatch(int fd) override { watches_.erase(fd); }
 
  private:
+  [[nodiscard]] bool is_still_pinned() const {
+    return pinned_authority(folder_) == authority_ && pinned_signer(folder_) == signer_;
+  }
+
   static Counter now() { return {host_now().ns}; }
 
   [[nodiscard]] State state() const {
     if (!unsaved_.empty()) return {"unsaved", "It cannot save the roster: " + unsaved_};
-    State state = state_of(pinned_authority(folder_) == authority_ ? newcomer_.progress() : join::Progress{});
+    State state = state_of(is_still_pinned() ? newcomer_.progress() : join::Progress{});
     ipc::Report report;
     if (state.first == "unheard") radio_.report(report);
     for (const std::string& warning : report.warnings) state.second += " Warning: " + warning + '.';
@@ -119,6 +124,7 @@ class Joiner final : public RadioPort {
 
   std::filesystem::path folder_;
   PublicKey authority_;
+  std::optional<PublicKey> signer_;
   KeyPair key_;
   EventLoop loop_;
   Oscillator oscillator_;

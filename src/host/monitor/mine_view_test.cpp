@@ -185,14 +185,11 @@ TEST_F(MineViewTest, AnotherGatewaysWordYieldsOnlyToAllTheNeighbours) {
 }
 
 TEST_F(MineViewTest, AFindingListsItsPlacesWhateverTheOrderOfTheNames) {
+  update(authority.place(*roster, std::vector<NewPlace>{{4, "30 m"}, {0, "900 m"}, {2, "0 m"}, {1, "900 m"}, {3, "60 m"}}));
   for (HeardDevice& heard : report.devices) heard.health.too_thin = true;
-  const MineView mine = view();
-  std::set<std::string> places;
-  for (const DeviceView& each : mine.devices) places.insert(each.place);
-  places.erase("");
-  ASSERT_GT(places.size(), 2);
-  EXPECT_THAT(mine.findings.at(0).places, testing::UnorderedElementsAreArray(places));
-  EXPECT_THAT(mine.findings.at(0).where(1), testing::EndsWith(" more places"));
+  const Finding finding = view().findings.at(0);
+  EXPECT_THAT(finding.places, ElementsAre("30 m", "900 m", "0 m", "60 m"));
+  EXPECT_EQ(finding.where(2), "30 m; 900 m and 2 more places");
 }
 
 TEST_F(MineViewTest, ADeviceIsNotSilentForAFewMinutesAfterItIsEnrolled) {

@@ -124,21 +124,27 @@ RosterPtr roster_or_its_copy(const fs::path& folder, const Scheme& scheme) {
   }
 }
 
-void pin_authority(const fs::path& folder, const PublicKey& authority) {
-  publish_file(folder / kAuthorityFile, bytes_of(to_hex(authority) + '\n'), Publish::replace);
+void pin_authority(const fs::path& folder, const PublicKey& authority, const std::optional<PublicKey>& signer) {
+  const std::string lines = to_hex(authority) + '\n' + (signer ? to_hex(*signer) + '\n' : "");
+  publish_file(folder / kAuthorityFile, bytes_of(lines), Publish::replace);
 }
 
-std::optional<PublicKey> pinned_authority(const fs::path& folder) {
+static std::optional<PublicKey> pinned_key(const fs::path& folder, bool second) {
   const fs::path file = folder / kAuthorityFile;
   if (std::error_code denied; !exists(file, denied)) return std::nullopt;
   std::string text;
-  std::ifstream(file) >> text;
+  std::ifstream lines(file);
+  lines >> text;
+  if (second && !(lines >> text)) return std::nullopt;
   try {
     return parse_public_key(text);
   } catch (const BadInput&) {
     throw BadInput(fmt::format("{} is damaged: run `meshtime join --authority` again", file.string()));
   }
 }
+
+std::optional<PublicKey> pinned_authority(const fs::path& folder) { return pinned_key(folder, false); }
+std::optional<PublicKey> pinned_signer(const fs::path& folder) { return pinned_key(folder, true); }
 
 bool awaits_roster(const fs::path& folder) {
   std::error_code denied;

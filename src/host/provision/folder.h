@@ -27,8 +27,11 @@ void save_roster(const std::filesystem::path& file, const Roster& roster);
 /// A device's roster, or its copy if that is damaged.
 RosterPtr roster_or_its_copy(const std::filesystem::path& folder, const Scheme& scheme = ed25519());
 
-void pin_authority(const std::filesystem::path& folder, const PublicKey& authority);
+void pin_authority(const std::filesystem::path& folder, const PublicKey& authority,
+ const std::optional<PublicKey>& signer = {});
 std::optional<PublicKey> pinned_authority(const std::filesystem::path& folder);
+/// The authority's successor, if one was pinned with it.
+std::optional<PublicKey> pinned_signer(const std::filesystem::path& folder);
 /// True from `meshtime join` until the folder has a roster.
 bool awaits_roster(const std::filesystem::path& folder);
 

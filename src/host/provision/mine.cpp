@@ -126,10 +126,21 @@ Mine Mine::recover(const std::filesystem::path& folder, const std::filesystem::p
   return Mine(folder);
 }
 
-void Mine::make_spare(const std::filesystem::path& file, TrueTime now) {
+void Mine::make_spare(const std::filesystem::path& file, TrueTime now, std::filesystem::path present) {
   const KeyPair spare = generate_key();
+  if (!is_draft()) {
+    if (present.empty() && roster_->spare_is_guarded()) {
+      present = folder_ / kSpareKeyFile;
+      if (!exists(present)) throw BadInput("only the spare key can replace the spare: name its file with --spare");
+    }
+    const KeyPair signer = present.empty() ? key_ : read_key(present);
+    if (!present.empty() && signer.public_key != roster_->spare())
+      throw BadInput(fmt::format("{} is not this roster's spare key: name its file with --spare", present.string()));
+    RosterPtr next = RosterAuthority(signer, now).name_spare(*roster_, spare.public_key);
+    write_key(file, spare);
+    return commit(std::move(next));
+  }
   write_key(file, spare);
-  if (!is_draft()) return commit(authority(now).name_spare(*roster_, spare.public_key));
   Draft next = draft();
   next.spare = spare.public_key;
   found(next, now);

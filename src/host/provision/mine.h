@@ -37,8 +37,9 @@ class Mine {
               std::optional<TrueTime> since = {});
   /// Turns the draft into version 1, whose voters are drawn from `first`, or from every fixed device.
   void seal(TrueTime now, std::span<const DeviceId> first = {});
-  /// Writes a new spare key, which replaces any other.
-  void make_spare(const std::filesystem::path& file, TrueTime now);
+  /// Writes a new spare key, which replaces any other. `present` is the file of that one, which must sign
+  /// if it is guarded. It is then sought in the folder by default.
+  void make_spare(const std::filesystem::path& file, TrueTime now, std::filesystem::path present = {});
   void rate_calendar(CalendarKind kind, Nanos tick, TrueTime now);
 
   /// False if the voters are a fair draw among all devices, or were found to be one among the living.

@@ -239,8 +239,9 @@ class Union {
 
   void take_settings() {
     if (const auto& spare = theirs_.spare(); spare && spare != base_->spare() && spare != ours().spare()) {
-      if (ours().spare() == base_->spare()) {
-        united_.roster = now_.name_spare(ours(), *spare);
+      if (ours().spare() == base_->spare() && (theirs_.spare_is_guarded() || !ours().spare_is_guarded())) {
+        // The merge itself takes the one that a guarded spare has named.
+        if (!ours().spare_is_guarded()) united_.roster = now_.name_spare(ours(), *spare);
         united_.taken.emplace_back("replaces the spare key");
       } else {
         united_.disputed.emplace_back("each branch has made a spare key, and only this one's counts");

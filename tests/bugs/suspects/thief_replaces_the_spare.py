@@ -1,14 +1,15 @@
-"""A copy of the authority's key, without the spare, signs a new spare and then a new key, and that is installed.
+"""A copy of the authority's key, without the spare, tries to sign a new spare and then a new key. Whatever it
+manages to sign is installed.
 
-Right: the owner, who has both true keys, gets the mine back by `recover` or `merge`. With CONTROL=1 the copy only
-renames a device.
+Right: the owner, who has both true keys, gets the mine back by `recover` or `merge`, and the copy then has no say.
+With CONTROL=1 the copy only renames a device. `Spare.*` in roster_test shows that devices refuse what the command does.
 """
 
 import shutil
 import time
 from pathlib import Path
 
-from rig import ask, require, text
+from rig import ask, require
 from rig.hosts import CONTROL, Site, command, say
 
 
@@ -34,12 +35,12 @@ def case(folder: Path) -> None:
         return ask("roster", "show", mine.devices[2] / "roster")["devices"][1]["name"] == name
 
     copy = shutil.copytree(mine.authority, folder / "copy")
-    if not CONTROL:
-        text("roster", "spare", "--out", folder / "other.key", "--mine", copy)
-        assert recovers("thief", copy / "roster", folder / "other.key")
-    assert has_the_mine("copy" if CONTROL else "thief")
+    replaced = not CONTROL and works("spare", "--out", folder / "other.key", "--mine", copy)
+    assert not replaced or recovers("thief", copy / "roster", folder / "other.key")
+    assert has_the_mine("thief" if replaced else "copy")
     running = mine.devices[0] / "roster"
     if recovers("owner", running, spare) and has_the_mine("owner"):
+        require(not has_the_mine("copy"), "the copy still changes the mine")
         return
     assert recovers("home", mine.roster, spare)
     works("merge", "--mine", folder / "home", running, "--trust-other-key",

@@ -16,3 +16,7 @@ def case(folder: Path) -> None:
          "--date", f"@{int(time.time()) + 86_400}")
     done = mine.at(0, "roster", "install", mine.authority / "roster")
     require(done.returncode == 2, "an era that is a day ahead is installed")
+    done = mine.at(0, "roster", "install", mine.authority / "roster", "--era-ahead")
+    require(done.returncode == 0, f"a date that is confirmed is refused: {done.stderr}")
+    done = mine.at(0, "roster", "install", mine.authority / "roster")
+    require(done.returncode == 0, f"the era that the device is in is refused: {done.stderr}")

@@ -98,7 +98,7 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
       out, {version, authority.public_key, effective, rules, devices,
             lowest_tickets(fixed, authority.public_key, scheme),
             static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes), spare,
-            static_cast<std::uint32_t>(blocks.view().size())});
+            static_cast<std::uint32_t>(blocks.view().size()), spare.has_value()});
   for (const RosterEntry& entry : entries) roster_format::write_entry(out, entry);
   out.raw(places.view());
   out.raw(blocks.view());
@@ -264,7 +264,7 @@ RosterPtr RosterAuthority::set_gateways(const Roster& roster, std::span<const De
 }
 
 RosterPtr RosterAuthority::name_spare(const Roster& roster, const PublicKey& spare) const {
-  return sign(roster, Change::spare, spare);
+  return sign(roster, key_.public_key == roster.spare() ? Change::guarded_spare : Change::spare, spare);
 }
 
 RosterPtr RosterAuthority::name_successor(const Roster& roster, const PublicKey& successor) const {
@@ -284,7 +284,7 @@ RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView it
 
 RosterPtr RosterAuthority::sign_each(const Roster& roster, Change change,
                                      const std::vector<Bytes>& blocks) const {
-  const bool by_spare = change == Change::successor;
+  const bool by_spare = is_signed_by_spare(change);
   if (key_.public_key != (by_spare ? roster.spare() : roster.signer()))
     throw BadInput(by_spare ? "that key is not this roster's spare"
                             : "that key is not this roster's authority");
