@@ -11,8 +11,9 @@ from .civil import show_time, utc_is_known
 from .entry import Entry
 from .events import Event
 from .names import group_text
-from .order import AFTER, BEFORE, CANNOT_TELL, compare, witnessed
+from .order import AFTER, BEFORE, CANNOT_TELL, Comparison, compare, witnessed
 from .pairs import Pairs
+from .placed_times import placed_times
 from .roster import Roster
 from .wire import Bounds, require
 
@@ -39,11 +40,13 @@ def _edges(earliest: str, latest: str, bounds: Bounds | None) -> dict[str, objec
     return {earliest: bounds and bounds.earliest, latest: bounds and bounds.latest}
 
 
-def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
+def _own_cells(event: Event, roster: Roster, zone: str, placed: Bounds | None) -> dict[str, object]:
     answer = event.answer
     shown = answer.rough if answer.anchored else answer.true_interval or answer.rough or event.estimate
     proven = bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
                   and utc_is_known(shown.latest))
+    if placed and shown:
+        shown, proven = placed, proven and placed.earliest <= shown.earliest and shown.latest <= placed.latest
     return {"id": event.id, "device": event.issuer.device, "name": event.issuer_name,
             "utc": show_time(sum(shown) // 2, "UTC") if shown and proven else None,
             "time": shown and show_time(sum(shown) // 2, zone, proven),
@@ -83,14 +86,19 @@ class Timeline:
         self._places = {number: at for at, number in enumerate(self._numbers)}
         self._claims = Claims([event for event in self._events if not event.doubt], pairs)
         self.rows: list[Row] = []
-        for number, (above, event) in enumerate(zip([None, *self._events], self._events), 1):
+        neighbours = list(zip([None, *self._events], self._events))
+        tightest = [with_trails.compare(above, event) if above and version > 4 else Comparison()
+                    for above, event in neighbours]
+        times = placed_times(self._events, [each.gap for each in tightest]) if version > 5 else [None] * len(events)
+        for number, ((above, event), (_, gap, basis), placed) in enumerate(zip(neighbours, tightest, times), 1):
             cells: dict[str, object] = {"row": number}
-            cells |= _own_cells(event, roster, zone) | _against(above, event, pairs)
+            cells |= _own_cells(event, roster, zone, placed) | _against(above, event, pairs)
             cells |= dict(zip(ORDER_COLUMNS, self._order_cells(self._places.get(number))))
             if version > 4:
-                _, gap, basis = with_trails.compare(above, event) if above else ("", None, "")
                 cells |= _edges("with_trails_least_ns", "with_trails_most_ns",
                                 gap if basis in ("links", "trails") else None)
+            if version > 5:
+                cells["time_ns"] = placed and sum(placed) // 2
             self.rows.append({column: "" if cell is None else str(cell) for column, cell in cells.items()})
 
     def _order_cells(self, at: int | None) -> tuple[object, ...]:

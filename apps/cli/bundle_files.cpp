@@ -109,12 +109,23 @@ std::string take_data(std::string& page) {
   return data;
 }
 
-bool is_as_0_5_wrote(std::string stated, std::string wanted) {
-  const char* frame = wanted.find(kBeforeData) != std::string::npos
-                          ? "6327ff60e1449b83f6224b7f5584908c7745af9088e3a7c69aa96a7a719bc26d"
-                          : "ed0b1ce9b3985695c17c6033f163575646ccfffaf2faf7805a77a416317f308b";
-  return take_data(stated) == take_data(wanted) && to_hex(sha256(bytes_of(stated))) == frame;
-}
+/// An earlier release whose bundles are checked, with the digests of its pages less their data.
+struct Release {
+  Edition edition;
+  int page_version;
+  std::string_view page_frame;
+  std::string_view cover_frame;
+
+  [[nodiscard]] bool wrote(std::string stated, std::string wanted) const {
+    const std::string_view frame = wanted.find(kBeforeData) != std::string::npos ? page_frame : cover_frame;
+    return take_data(stated) == take_data(wanted) && to_hex(sha256(bytes_of(stated))) == frame;
+  }
+};
+constexpr std::array kReleases{
+    Release{Edition::of_0_5, 4, "6327ff60e1449b83f6224b7f5584908c7745af9088e3a7c69aa96a7a719bc26d",
+            "ed0b1ce9b3985695c17c6033f163575646ccfffaf2faf7805a77a416317f308b"},
+    Release{Edition::of_0_6, 5, "1289d2f42c1e17b919b7b24cd5a81465090b507e6e1b14d3d2efa1946b5ce161",
+            "f296abf12262818b206fa5437bc31b3c58b3492154f2a0f5d5422f7518a57669"}};
 
 /// A long audit is sorted only in batches.
 std::multiset<std::string> lines_in(const std::string& text) {
@@ -197,22 +208,25 @@ std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) 
   if (const std::string problem = problem_with_rows(excerpt); !problem.empty())
     throw NotProven("its excerpt was altered: " + problem);
   const std::string page = text_of(folder / kPageFile);
-  const bool is_of_0_5 = page.find(version_words(4)) != std::string::npos;
-  if (excerpt.cut()->manifest.version < 3 && !is_of_0_5 &&
+  const auto* earlier = std::ranges::find_if(kReleases, [&](const Release& each) {
+    return page.find(version_words(each.page_version)) != std::string::npos;
+  });
+  const Edition edition = earlier != kReleases.end() ? earlier->edition : Edition::current;
+  if (excerpt.cut()->manifest.version < 3 && edition == Edition::current &&
       page.find(version_words(kPageVersion)) == std::string::npos)
     throw BadInput(fmt::format("the pages of this bundle are an earlier release's: {}", kOtherVerifier));
   const std::string theirs = leap_list_words(follow_settings(page));
   const std::string ours = leap_list_words(leap_list().expires / kSecond);
-  Bundled wanted = describe_excerpt(excerpt, threads, is_of_0_5 ? Edition::of_0_5 : Edition::current);
+  Bundled wanted = describe_excerpt(excerpt, threads, edition);
   std::set<std::string> unchecked = require_nothing_added(folder, wanted);
   for (auto& [name, text] : wanted.files) {
     if (name == kPageFile || name == kCoverFile) text.replace(text.find(ours), ours.size(), theirs);
     const std::string stated = text_of(folder / name);
-    if (is_of_0_5 && (name == kPageFile || name == kCoverFile) && is_as_0_5_wrote(stated, text)) continue;
+    if (edition != Edition::current && (name == kPageFile || name == kCoverFile) && earlier->wrote(stated, text)) continue;
     if (name == kAuditFile ? lines_in(stated) == lines_in(text) : stated == text) continue;
     throw NotProven(fmt::format(
         "{} is not what its excerpt gives{}", name,
-        is_of_0_5 ? fmt::format(". Version 0.5 had other rules for retries, names and places, so {}",
+        edition == Edition::of_0_5 ? fmt::format(". Version 0.5 had other rules for retries, names and places, so {}",
                                 kOtherVerifier)
         : theirs == ours
             ? ""

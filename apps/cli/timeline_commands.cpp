@@ -6,12 +6,18 @@
 #include "exhibits.h"
 #include "files.h"
 #include "host/store/database.h"
+#include "inquiry/timeline/placed_times.h"
 #include "output.h"
 
 namespace meshtime::cli {
 namespace {
 
 using namespace inquiry;
+
+std::string describe(const UtcDoubt& doubt) {
+  return fmt::format("the times of {} events are by the mine's clock, which no feed held to UTC. To each, add {} for UTC",
+                     doubt.rows, format_gap(doubt.offset));
+}
 
 void print_summary(const std::vector<TimelineRow>& rows, const Events& events, const Roster& roster,
                    const std::vector<std::string>& warnings, bool json) {
@@ -25,6 +31,7 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
                     "are in doubt",
                     rows.size(), ordered, witnessed, doubted));
   }
+  const std::optional<UtcDoubt> doubt = utc_doubt(rows);
   Json listed = Json::array();
   for (const std::string& warning : warnings) listed.push(warning);
   print(Json::object()
@@ -36,6 +43,11 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
             .set("unproven", std::ranges::count(events.missing, FindingKind::damaged, &Finding::kind))
             .set("missing", to_json(events.missing, roster))
             .set("warnings", listed)
+            .set("utc_doubt", doubt ? Json::object()
+                                          .set("events", doubt->rows)
+                                          .set("least_ns", Json::nanos(doubt->offset.earliest))
+                                          .set("most_ns", Json::nanos(doubt->offset.latest))
+                                    : Json())
             .set("timeless", events.timeless)
             .set("flags_checked", events.flags_checked));
 }
@@ -95,7 +107,9 @@ int run_timeline(const Arguments& arguments) {
   } else {
     fmt::print("{}", timeline_csv(rows, zone()));
   }
-  return warn_of_omissions(archive, query, events, arguments.json() && (csv || page));
+  const bool in_json = arguments.json() && (csv || page);
+  if (const auto doubt = utc_doubt(rows); doubt && !in_json) warn(describe(*doubt));
+  return warn_of_omissions(archive, query, events, in_json);
 }
 
 int run_find(const Arguments& arguments) {

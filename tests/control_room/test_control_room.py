@@ -294,7 +294,7 @@ class MapTest(BrowserTest):
                                   "document.querySelector('#pinned').getBoundingClientRect().top]"), ["NOT LIVE", 0])
         page.run("const now = Date.now; Date.now = () => now() + 600000")
         page.wait_for("#alarms", "Arrived 10 min ago", 30)
-        page.wait_for("#devices", r"was synchronized[^p]* 6\d\d s ago", 30)
+        page.wait_for("#devices", r"post-1077 [^p]* was silent, dead – 7\d\d s ago", 30)
         self.photograph(page, "not-live")
         page.run("scrollTo(0, 0)")
         self.photograph(page, "not-live-top")

@@ -79,11 +79,16 @@ class Page(Case):
         self.browser.click("#only option[value=unordered]")
         self.assertLessEqual({*close, *(number - 1 for number in close)}, self.numbers())
         self.assertLess(len(self.numbers()), len(rows))
+        self.assertLess({int(row["row"]) for row in rows if row["in_doubt"] == "1"}, self.numbers())
+        self.assertIn("Any event that is in doubt or has no time may have been earlier", self.browser.text("#first"))
         device = rows[close[0] - 1]["device"]
         wanted = {number for number in self.numbers() if rows[number - 1]["device"] == device}
         self.choose(rows, device)
         self.assertEqual(self.numbers(), wanted, "its rows are held against those of every device")
         self.assertIn("an event that is not shown, and no proven order", self.browser.text("#unordered"))
+        self.assertRegex(self.browser.text("#unordered"), rf"They are .*row {close[0] - 1} \(.*\) and row {close[0]}\b")
+        self.choose(rows, rows[close[0] - 2]["device"])
+        self.assertRegex(self.browser.text(f"#row{close[0] - 1} .order"), rf"Not shown to be before rows? .*{close[0]}")
         self.assertNotIn("came before", " ".join(self.browser.run(ROWS)))
         self.browser.click("#device option[value='']")
         self.browser.click("#only option[value=doubt]")
@@ -108,6 +113,18 @@ class Page(Case):
                 map(float, re.findall(r":([\d.]+) ± ([\d.]+) µs, group", self.browser.text(f"#row{each['row']}"))[0])
                 for each in (above, row))
             self.assertLess(start * 1e6 + half - 2, later * 1e6 - its_half + 2)
+
+    def test_a_reading_is_shown_as_text_and_the_doubt_about_utc_once(self) -> None:
+        def change(data: Any) -> None:
+            at = data["columns"].index
+            for row, reading in zip(data["rows"], (r"CH\xe2\x82\x84 2%", r"\xe2\x80\xae54", r"\xe2\x82\xff")):
+                row[at("data_text")], row[at("in_doubt")] = reading, "0"
+                row[at("true_earliest_ns")], row[at("true_latest_ns")] = (
+                    str(int(row[at("time_ns")]) + ms * 10**6) for ms in (-4, 16))
+
+        self.show(*BLAST, change=change)
+        self.assertRegex(self.browser.text("#rows"), r"Data: CH₄ 2% .*Data: \\xe2\\x80\\xae54 .*Data: \\xe2\\x82\\xff")
+        self.assertIn("3 of these events. For UTC, add between −4 ms and +16 ms", self.browser.text("#utc"))
 
     def test_jump_takes_the_times_that_are_printed_and_back_keeps_the_filter(self) -> None:
         row = self.show("--zone", "+10:00")[400]

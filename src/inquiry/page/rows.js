@@ -61,7 +61,10 @@ function toRow(cells, index) {
     time: outer ? cell('time') : '',
     halfWidth,
     spans: {mine, ofGroup, truth},
-    shown: [mine, truth, ofGroup].find((each) => each && Math.ceil(each.width / 2) === halfWidth) ?? null,
+    at: BigInt(cell('time_ns')),
+    /** The range that its time is in. */
+    shown: outer,
+    utc: /(Z|[+-]\d\d:\d\d)$/.test(cell('time')),
     tight,
     outer: tight === outer ? null : outer,
     era: Number(cell('era')),

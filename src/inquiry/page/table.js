@@ -11,8 +11,8 @@ for (const group of allRows.map((row) => row.cell('group'))) {
 function markOverlaps() {
   const printed = allRows.flatMap((row) => {
     if (!row.shown || row.doubt) return [];
-    const rounding = BigInt(2000 + Math.ceil(row.halfWidth / 100));
-    return [{row, from: row.shown.from - rounding, to: row.shown.from + BigInt(row.shown.width) + rounding}];
+    const reach = BigInt(row.halfWidth + 2000 + Math.ceil(row.halfWidth / 100));
+    return [{row, from: row.at - reach, to: row.at + reach}];
   });
   printed.sort((a, b) => Number(a.from - b.from));
   let longest = printed[0];
@@ -28,8 +28,7 @@ function markOverlaps() {
  * @param {Span} span
  */
 function rangeWords(row, span) {
-  const middle = (/** @type {Span} */ each) => each.from + BigInt(Math.floor(each.width / 2));
-  const nanos = BigInt(row.time.slice(20, 29)) + middle(span) - middle(row.shown ?? span);
+  const nanos = BigInt(row.time.slice(20, 29)) + span.from + BigInt(Math.floor(span.width / 2)) - row.at;
   const fraction = (nanos % 1000000000n + 1000000000n) % 1000000000n;
   const seconds = Number((nanos - fraction) / 1000000000n);
   const whole = seconds ?
@@ -54,10 +53,9 @@ function timeCell(row) {
     [mine, 'mine clock'], [truth, 'true time'],
     [ofGroup, `group ${groupNumbers.get(row.cell('group'))}'s clock`]
   ]);
-  const utc = /(Z|[+-]\d\d:\d\d)$/.test(row.time);
-  const scale = row.doubt ? 'as claimed' : utc ? data.zone : `${clocks.get(row.shown)}, not UTC`;
+  const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : `${clocks.get(row.shown)}, not UTC`;
   const date = `${row.time.slice(0, 10)}, ${scale}${row.era ? `, era ${row.era}` : ''}`;
-  const [time, within] = rangeWords(row, row.shown);
+  const [time, within] = rangeWords(row, {from: row.at - BigInt(row.halfWidth), width: 2 * row.halfWidth});
   const others = [...clocks].flatMap(
       ([span, clock]) =>
           row.overlaps && span && (span.from !== row.shown?.from || span.width !== row.shown.width) ?

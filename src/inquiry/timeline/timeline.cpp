@@ -1,6 +1,7 @@
 #include "inquiry/timeline/timeline.h"
 
 #include "common/utc/utc.h"
+#include "inquiry/timeline/placed_times.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -208,6 +209,7 @@ std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs, Edi
     const Comparison tightest = pairs->compare(rows[index - 1].event.timing, rows[index].event.timing);
     if (tightest.tied) rows[index].with_trails = tightest.gap;
   }
+  place_times(rows, edition);
   return rows;
 }
 

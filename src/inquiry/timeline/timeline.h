@@ -8,13 +8,20 @@
 namespace meshtime::inquiry {
 
 /// Of the data in a page, and so of a bundle.
-inline constexpr int kPageVersion = 5;
+inline constexpr int kPageVersion = 6;
 
 /// Rows `first` to `last`, counted from 0, less any that are in doubt.
 struct RowRun {
   std::size_t first = 0;
   std::size_t last = 0;
   bool exact = true;  ///< If not, `compare` may order some of them after all.
+};
+
+/// The one time that a row prints. The event was within `half_width` of it, on the clock that it is by.
+struct PlacedTime {
+  Nanos at = 0;
+  Nanos half_width = 0;
+  bool utc = false;  ///< So is true time proven to have been.
 };
 
 struct TimelineRow {
@@ -33,13 +40,16 @@ struct TimelineRow {
   std::optional<std::size_t> after_own;
   /// A row below whose instant came after neighbours held this one's record: the nearest that was found.
   std::optional<std::size_t> witnessed_before;
+  /// See `place_times`.
+  std::optional<PlacedTime> time;
 
   /// No event was shown to come before it.
   [[nodiscard]] bool could_be_first() const { return !surely_after; }
 };
 
-/// A bundle of 0.5 is checked by that release's rules, in which gaps and orders rested on trails.
-enum class Edition { current, of_0_5 };
+/// A bundle of 0.5 is checked by that release's rules, in which gaps and orders rested on trails. Up to 0.6,
+/// a row's time was the middle of its `shown_time`.
+enum class Edition { current, of_0_5, of_0_6 };
 
 /// Lists events in their likeliest order, with those that have no mine-wide or true time last. A place in the
 /// list proves nothing: only the fields of its row do.

@@ -50,14 +50,14 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone, Edit
   const Event& event = row.event;
   const Answer& answer = event.timing.answer;
   const Witnessing& witnessing = event.timing.witnessing;
-  const auto shown = shown_time(event.timing);
+  const std::optional<PlacedTime>& time = row.time;
   Cells cells{
       {"row", row_number(index)},
       {"id", to_string(event.id)},
       {"device", std::to_string(event.id.log.device)},
       {"name", event.name},
-      {"utc", shown && shown->utc ? shown->middle({}) : ""},
-      {"half_width_ns", shown ? std::to_string(shown->bounds.half_width()) : ""},
+      {"utc", time && time->utc ? Zone().format(time->at) : ""},
+      {"half_width_ns", time ? std::to_string(time->half_width) : ""},
       {"against_previous", std::string(index == 0 ? "" : relation(row))},
       {"gap_least_ns", edge(row.previous.gap, false)},
       {"gap_most_ns", edge(row.previous.gap, true)},
@@ -73,7 +73,7 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone, Edit
       {"true_earliest_ns", edge(answer.true_interval, false)},
       {"true_latest_ns", edge(answer.true_interval, true)},
       {"digest", to_hex(event.digest)},
-      {"time", shown ? shown->middle(zone) : ""},
+      {"time", !time ? "" : time->utc ? zone.format(time->at) : zone.format_unproven(time->at)},
       {"era", std::to_string(answer.era.number)},
       {"label", event.label},
       {"place", event.place},
@@ -100,6 +100,7 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone, Edit
   if (edition == Edition::of_0_5) return cells;
   cells.emplace_back("with_trails_least_ns", edge(row.with_trails, false));
   cells.emplace_back("with_trails_most_ns", edge(row.with_trails, true));
+  if (edition == Edition::current) cells.emplace_back("time_ns", time ? std::to_string(time->at) : "");
   return cells;
 }
 

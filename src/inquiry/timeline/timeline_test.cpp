@@ -4,6 +4,9 @@
 
 #include <ctime>
 
+#include "common/base/random.h"
+#include "inquiry/timeline/placed_times.h"
+
 namespace meshtime::inquiry {
 namespace {
 
@@ -26,6 +29,49 @@ TEST(Timeline, ABatchOfOneInstantDoesNotTakeTheSquareOfItsSize) {
   std::clock_t apart = 0;
   for (int batch = 0; batch < 64; ++batch) apart += arrange_one_instant(256);
   EXPECT_LT(arrange_one_instant(16'384), 16 * apart);
+}
+
+/// Right answers, of any widths and lopsided, from devices in two groups whose clocks are off the mine's.
+std::vector<Event> drawn_events(Random& random) {
+  const auto around = [&](Nanos at) {
+    const Nanos most = 20 * kMicrosecond << random.below(10);
+    return Interval<MeshTime>{{at - random.below(most)}, {at + random.below(most)}};
+  };
+  std::vector<Event> events(150);
+  for (std::size_t each = 0; each < events.size(); ++each) {
+    const auto device = static_cast<DeviceId>(random.below(12));
+    const Nanos at = 1'800'000'000 * kSecond + random.below(30 * kMillisecond);
+    const Interval<MeshTime> truth = around(at + 3 * kMillisecond);
+    Answer answer{.counter = {at % kSecond}, .boot = 1, .interval = around(at), .group = 1 + device % 2};
+    if (random.below(4) > 0) answer.group_interval = around(at + (device % 2 == 0 ? kMillisecond : -kSecond));
+    if (random.below(4) > 0) answer.true_interval = {{truth.earliest.ns}, {truth.latest.ns}};
+    events[each] = {.id = {{device, 1}, each}, .timing = {device, answer}};
+  }
+  return events;
+}
+
+TEST(Timeline, NoTimeContradictsAProvenOrderAndEachHoldsItsOwnInterval) {
+  std::size_t moved = 0;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Random random(seed);
+    const std::vector<TimelineRow> rows = arrange(drawn_events(random));
+    const UtcDoubt doubt = utc_doubt(rows).value_or(UtcDoubt{});
+    for (const TimelineRow& row : rows) {
+      const auto [at, half_width, utc] = row.time.value_or(PlacedTime{});
+      const Interval<MeshTime> own = row.event.timing.answer.interval.value_or(Interval<MeshTime>{});
+      ASSERT_TRUE(own.contains({at}) && half_width == std::max(at - own.earliest.ns, own.latest.ns - at)) << seed;
+      moved += at != own.middle().ns ? 1U : 0U;
+      if (const auto& truth = row.event.timing.answer.true_interval) {
+        const Interval<Nanos> offset = utc ? Interval<Nanos>{-half_width, half_width} : doubt.offset;
+        ASSERT_TRUE(offset.contains(truth->earliest.ns - at) && offset.contains(truth->latest.ns - at)) << seed;
+      }
+      for (const TimelineRow& other : rows) {
+        if (compare(row.event.timing, other.event.timing).order != Order::before) continue;
+        ASSERT_LE(at, other.time.value_or(PlacedTime{}).at) << seed;
+      }
+    }
+  }
+  EXPECT_GT(moved, 100) << "the middles must contradict some orders";
 }
 
 }  // namespace

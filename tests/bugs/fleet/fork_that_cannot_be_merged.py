@@ -32,8 +32,7 @@ def case(folder: Path) -> None:
 
     recover()
     if not CONTROL:
-        spare = folder / "new-spare.key"
-        change(mine, 0, "spare", "--out", spare)
+        change(mine, 0, "spare", "--spare", spare, "--out", spare := folder / "new-spare.key")
     change(mine, 6, "park", "post-6", "--off", authority=laptop)
     recover()
     change(mine, 0, "park", "post-6", "--off")

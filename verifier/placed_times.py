@@ -1,0 +1,59 @@
+"""Works out the time that each row prints: "A row's time" in docs/formats-inquiry.md."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from .events import Event
+from .wire import Bounds
+
+Scale = dict[int, Bounds]
+"""Where some rows lie on one clock. A row is after each that ends before it begins."""
+
+
+def _scales(events: list[Event], gaps: list[Bounds | None]) -> list[Scale]:
+    scales: dict[object, Scale] = defaultdict(dict)
+    counts = [bool(event.answer.rough) and not event.doubt for event in events]
+    for row, (event, gap) in enumerate(zip(events, gaps)):
+        if not counts[row]:
+            continue
+        answer, counter = event.answer, event.stamp.counter
+        if answer.true_interval:
+            scales["true"][row] = answer.true_interval
+        if answer.group_interval:
+            scales["group", event.moment.era, answer.group][row] = answer.group_interval
+        if not (event.rewound or event.stamp.earlier_capture or event.stamp.own_clock_fault):
+            scales["counter", event.issuer][row] = Bounds(counter, counter)
+        if gap and counts[row - 1] and not gap.earliest <= 0 <= gap.latest:
+            scales[row] = {row - 1: Bounds(0, 0), row: gap}
+    return list(scales.values())
+
+
+def _raised(scales: Iterable[Scale], least: list[int], most: list[int]) -> list[int]:
+    """Each value is at least those of the rows that it is after, unless that is past its most."""
+    values, rose = list(least), True
+    # At one mark, a beginning comes before an end.
+    sweeps = [sorted((at, is_end, row) for row, span in scale.items() for is_end, at in enumerate(span))
+              for scale in scales]
+    while rose:
+        rose = False
+        for sweep in sweeps:
+            reached = -2**63
+            for _, is_end, row in sweep:
+                if is_end:
+                    reached = max(reached, values[row])
+                elif min(reached, most[row]) > values[row]:
+                    values[row], rose = min(reached, most[row]), True
+        sweeps.reverse()
+    return values
+
+
+def placed_times(events: list[Event], gaps: list[Bounds | None]) -> list[Bounds | None]:
+    """Each row's time is the middle of these. `gaps` are against the row above."""
+    found = [event.answer.rough or event.estimate for event in events]
+    ranges = [each or Bounds(0, 0) for each in found]
+    scales = _scales(events, gaps)
+    mirrored = ({row: Bounds(-span.latest, -span.earliest) for row, span in scale.items()} for scale in scales)
+    latest = [-each for each in _raised(mirrored, [-each.latest for each in ranges], [-each.earliest for each in ranges])]
+    times = _raised(scales, [min(sum(each) // 2, most) for each, most in zip(ranges, latest)], latest)
+    reaches = (max(at - each.earliest, each.latest - at) for at, each in zip(times, ranges))
+    return [known and Bounds(at - reach, at + reach) for known, at, reach in zip(found, times, reaches)]
