@@ -53,7 +53,8 @@ def placed_times(events: list[Event], gaps: list[Bounds | None]) -> list[Bounds 
     ranges = [each or Bounds(0, 0) for each in found]
     scales = _scales(events, gaps)
     mirrored = ({row: Bounds(-span.latest, -span.earliest) for row, span in scale.items()} for scale in scales)
-    latest = [-each for each in _raised(mirrored, [-each.latest for each in ranges], [-each.earliest for each in ranges])]
+    negated = _raised(mirrored, [-each.latest for each in ranges], [-each.earliest for each in ranges])
+    latest = [-each for each in negated]
     times = _raised(scales, [min(sum(each) // 2, most) for each, most in zip(ranges, latest)], latest)
     reaches = (max(at - each.earliest, each.latest - at) for at, each in zip(times, ranges))
     return [known and Bounds(at - reach, at + reach) for known, at, reach in zip(found, times, reaches)]

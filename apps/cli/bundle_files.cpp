@@ -222,12 +222,15 @@ std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) 
   for (auto& [name, text] : wanted.files) {
     if (name == kPageFile || name == kCoverFile) text.replace(text.find(ours), ours.size(), theirs);
     const std::string stated = text_of(folder / name);
-    if (edition != Edition::current && (name == kPageFile || name == kCoverFile) && earlier->wrote(stated, text)) continue;
+    if (edition != Edition::current && (name == kPageFile || name == kCoverFile) &&
+        earlier->wrote(stated, text))
+      continue;
     if (name == kAuditFile ? lines_in(stated) == lines_in(text) : stated == text) continue;
     throw NotProven(fmt::format(
         "{} is not what its excerpt gives{}", name,
-        edition == Edition::of_0_5 ? fmt::format(". Version 0.5 had other rules for retries, names and places, so {}",
-                                kOtherVerifier)
+        edition == Edition::of_0_5
+            ? fmt::format(". Version 0.5 had other rules for retries, names and places, so {}",
+                          kOtherVerifier)
         : theirs == ours
             ? ""
             : fmt::format(". Its writer had another list of leap seconds, so {}", kOtherVerifier)));

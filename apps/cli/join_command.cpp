@@ -45,7 +45,9 @@ void prepare(const fs::path& folder, const PublicKey& authority, const std::opti
                       to_hex(held)));
     }
     if (signer && !has_signed(*roster, *signer))
-      warn("this device already has a roster, which that signer has never signed: it is behind, or a replaced key's");
+      warn(
+          "this device already has a roster, which that signer has never signed: it is behind, or a replaced "
+          "key's");
     return;
   }
   make_folder(folder);
@@ -113,7 +115,8 @@ int run_join(const Arguments& arguments) {
   require_access_to_key(folder);
   if (arguments.has("--authority")) {
     prepare(folder, parse_public_key(arguments.text("--authority")),
-            arguments.has("--signer") ? std::optional(parse_public_key(arguments.text("--signer"))) : std::nullopt);
+            arguments.has("--signer") ? std::optional(parse_public_key(arguments.text("--signer")))
+                                      : std::nullopt);
   } else if (arguments.has("--signer") || (!pinned_authority(folder) && !exists(folder / kRosterFile))) {
     throw BadInput("give the mine's --authority, which `meshtime roster show` prints");
   }
@@ -162,7 +165,8 @@ void add_join_command(Commands& commands) {
        {{"--authority", Parameter::optional,
          "The public key that `roster init` printed. Leave it out to see how far the device has come"},
         {"--signer", Parameter::optional,
-         "After `roster recover`, the key that signs now. The key that it replaced then cannot admit the device"},
+         "After `roster recover`, the key that signs now. The key that it replaced then cannot admit the "
+         "device"},
         {"--wait", Parameter::flag, "Stay until it has been admitted and runs, not only until it has asked"},
         {"--timeout-s", Parameter::optional, "Exit 1 after this long. The daemon goes on asking", "300"}},
        run_join});

@@ -37,7 +37,8 @@ TrueTime stated_date(const Arguments& arguments);
 std::optional<TrueTime> past_time(const Arguments& arguments, const std::string& parameter, TrueTime now);
 std::string spare_advice(const std::string& file);
 inline constexpr const char* kUnguardedSpare =
-    "A copy of the authority's key could replace it. Once every device runs 0.7, end that with `meshtime roster spare --spare FILE --out FILE`.";
+    "A copy of the authority's key could replace it. Once every device runs 0.7, end that with `meshtime "
+    "roster spare --spare FILE --out FILE`.";
 Parameter date_parameter();
 Parameter alive_parameter();
 /// The devices that a parameter names.

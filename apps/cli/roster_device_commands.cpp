@@ -79,8 +79,11 @@ int run_install(const Arguments& arguments) {
   if (arguments.has("--authority"))
     require_authority(*roster, parse_public_key(arguments.text("--authority")));
   if (const auto pinned = pinned_authority(folder)) require_authority(*roster, *pinned);
-  if (const auto signer = pinned_signer(folder); signer && awaits_roster(folder) && !has_signed(*roster, *signer))
-    throw NotProven(fmt::format("the key {}, which `meshtime join` was given as --signer, has never signed that roster", to_hex(*signer)));
+  if (const auto signer = pinned_signer(folder);
+      signer && awaits_roster(folder) && !has_signed(*roster, *signer))
+    throw NotProven(
+        fmt::format("the key {}, which `meshtime join` was given as --signer, has never signed that roster",
+                    to_hex(*signer)));
   require_access_to_key(folder);
   const PublicKey key = read_key(folder / kKeyFile).public_key;
   const auto device = roster->holder(key);
@@ -120,7 +123,8 @@ void add_roster_device_commands(Commands& commands) {
        "On a device: take a roster. A running daemon spreads it to the whole mine",
        {{"ROSTER", Parameter::required, "A copy of the mine's roster file"},
         {"--authority", Parameter::optional, "Refuse a roster that this public key did not sign"},
-        {"--era-ahead", Parameter::flag, "Take a new era that is dated ahead of the device's time, or if it has none, of this host's date"}},
+        {"--era-ahead", Parameter::flag,
+         "Take a new era that is dated ahead of the device's time, or if it has none, of this host's date"}},
        run_install});
 }
 

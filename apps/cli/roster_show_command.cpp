@@ -34,10 +34,10 @@ struct Step {
 
 Step step_to(const Roster& roster, std::uint32_t version) {
   if (version == roster_format::kFirstVersion) return {.effective = roster.sealed()};
-  constexpr std::array<std::string_view, 21> kNames{"enrol",   "rotate",   "retire", "revoke",  "reseat",
-                                                    "era",     "calendar", "place",  "gateway", "spare",
-                                                    "recover", "withdraw", "zones",  "survey",  "cover",
-                                                    "rename",  "role",     "branch", "merge", "spare", "other"};
+  constexpr std::array<std::string_view, 21> kNames{
+      "enrol", "rotate",  "retire", "revoke",  "reseat",   "era",   "calendar",
+      "place", "gateway", "spare",  "recover", "withdraw", "zones", "survey",
+      "cover", "rename",  "role",   "branch",  "merge",    "spare", "other"};
   Reader section(roster.section(version));
   const roster_format::Update update = roster_format::read_update(section).or_throw<BadInput>();
   Step step{kNames.at(std::min(static_cast<std::size_t>(update.change), kNames.size()) - 1),
@@ -148,7 +148,8 @@ void print_summary(const Roster& roster, bool due) {
     ++counts[role_of(*entry)];
   }
   print_row("authority", to_hex(roster.authority()));
-  if (roster.signer() != roster.authority()) print_row("signed now by", to_hex(roster.signer()) + ", which `meshtime join` takes as --signer");
+  if (roster.signer() != roster.authority())
+    print_row("signed now by", to_hex(roster.signer()) + ", which `meshtime join` takes as --signer");
   print_row("spare key", roster.spare()
                              ? to_hex(*roster.spare())
                              : "none, so a lost key cannot be replaced: run `meshtime roster spare`");

@@ -53,10 +53,12 @@ int run_recover(const Arguments& arguments) {
   const RosterPtr roster = load_roster(std::filesystem::path(arguments.text("--mine")) / kRosterFile);
   require_newest(*roster, arguments.device());
   const Mine mine = Mine::recover(arguments.text("--mine"), arguments.text("--spare"), calendar_now());
-  return report_change(arguments, mine,
-                       fmt::format("A new {} signs from now on, and the old one no longer counts. The mine "
-                                   "is still known as {}. Give `meshtime join` --signer {} as well, so that the old key can admit no new device. Put the spare key away again.",
-                                   kAuthorityKeyFile, to_hex(mine.roster().authority()), to_hex(mine.roster().signer())));
+  return report_change(
+      arguments, mine,
+      fmt::format("A new {} signs from now on, and the old one no longer counts. The mine "
+                  "is still known as {}. Give `meshtime join` --signer {} as well, so that the old key can "
+                  "admit no new device. Put the spare key away again.",
+                  kAuthorityKeyFile, to_hex(mine.roster().authority()), to_hex(mine.roster().signer())));
 }
 
 }  // namespace
@@ -75,12 +77,14 @@ void add_roster_update_commands(Commands& commands) {
                        {"KIND", Parameter::required, "battery (it runs on), saved (it stands still) or none"},
                        {"--tick-ms", Parameter::optional, "The coarsest calendar's resolution", "1000"}},
                       run_calendar});
-  commands.push_back({"roster spare",
-                      "Make a spare key, which can replace the authority's if that is lost",
-                      {mine_parameter(), {"--out", Parameter::required, "The new file to write it to"},
-                       {"--spare", Parameter::optional,
-                        "The present spare key's file. Once that has signed, only a spare can replace a spare"}},
-                      run_spare});
+  commands.push_back(
+      {"roster spare",
+       "Make a spare key, which can replace the authority's if that is lost",
+       {mine_parameter(),
+        {"--out", Parameter::required, "The new file to write it to"},
+        {"--spare", Parameter::optional,
+         "The present spare key's file. Once that has signed, only a spare can replace a spare"}},
+       run_spare});
   commands.push_back({"roster recover",
                       "Replace a lost authority key, by means of the spare",
                       {{"--mine", Parameter::required, "A folder with a copy of a running device's roster"},

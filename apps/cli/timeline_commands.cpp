@@ -15,8 +15,9 @@ namespace {
 using namespace inquiry;
 
 std::string describe(const UtcDoubt& doubt) {
-  return fmt::format("the times of {} events are by the mine's clock, which no feed held to UTC. To each, add {} for UTC",
-                     doubt.rows, format_gap(doubt.offset));
+  return fmt::format(
+      "the times of {} events are by the mine's clock, which no feed held to UTC. To each, add {} for UTC",
+      doubt.rows, format_gap(doubt.offset));
 }
 
 void print_summary(const std::vector<TimelineRow>& rows, const Events& events, const Roster& roster,

@@ -289,9 +289,10 @@ class MapTest(BrowserTest):
         page = self.open(1280)
         page.run("scrollTo(0, document.body.scrollHeight)")
         self.server.send_signal(signal.SIGSTOP)
-        page.wait_for("#pinned", "^NOT LIVE: no news of the mine for .* would not show.* methane", 30)
+        page.wait_for("#in-view", "^NOT LIVE: no news of the mine for .* would not show.* methane", 30)
         self.assertEqual(page.run("return [document.title.slice(0, 8), "
-                                  "document.querySelector('#pinned').getBoundingClientRect().top]"), ["NOT LIVE", 0])
+                                  "document.querySelector('#not-live').getBoundingClientRect().top]"),
+                         ["NOT LIVE", 0])
         page.run("const now = Date.now; Date.now = () => now() + 600000")
         page.wait_for("#alarms", "Arrived 10 min ago", 30)
         page.wait_for("#devices", r"post-1077 [^p]* was silent, dead – 7\d\d s ago", 30)
@@ -299,7 +300,7 @@ class MapTest(BrowserTest):
         page.run("scrollTo(0, 0)")
         self.photograph(page, "not-live-top")
         self.server.send_signal(signal.SIGCONT)
-        until(lambda: page.run("return document.title") == "1 new alarm! The mine, from post-0", "the page to live again")
+        until(lambda: page.run("return document.title") == "1 new alarm! The mine, from post-0", "news")
 
     def test_a_second_tab_learns_which_alarms_were_seen(self) -> None:
         self.raise_alarms(b"1850\tmethane\tCH4 2.1%")

@@ -41,7 +41,8 @@ class Newcomer {
     std::uint64_t seed = 0;
     const Scheme* scheme = &ed25519();
     std::shared_ptr<Spool> spool = std::make_shared<Spool>();
-    /// A successor of the authority. A roster that it has never signed is then the work of a key that it replaced.
+    /// A successor of the authority. A roster that it has never signed is then the work of a key that it
+    /// replaced.
     std::optional<PublicKey> signer;
   };
   /// As in `DeviceOutput`.

@@ -43,7 +43,8 @@ std::string data_for_people(ByteView data) {
     const auto character = take_character(rest);
     if (!character) return data_text(data);
     const std::string_view taken = from.substr(0, from.size() - rest.size());
-    text += taken.size() > 1 && !disturbs_a_line(*character) ? std::string(taken) : data_text(bytes_of(taken));
+    text +=
+        taken.size() > 1 && !disturbs_a_line(*character) ? std::string(taken) : data_text(bytes_of(taken));
   }
   return text;
 }

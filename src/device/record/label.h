@@ -19,7 +19,8 @@ std::string_view label_problem(std::string_view text);
 std::string to_base64(ByteView bytes);
 /// Safe to print. Each backslash, and each byte that is not printable ASCII, is written as in `\x0a`.
 std::string data_text(ByteView data);
-/// The same, but if all of the data is UTF-8, characters beyond ASCII that are safe to print stay as they are.
+/// The same, but if all of the data is UTF-8, characters beyond ASCII that are safe to print stay as they
+/// are.
 std::string data_for_people(ByteView data);
 
 }  // namespace meshtime

@@ -52,7 +52,8 @@ Problem read_further(Reader& in, Ratings& rated) {
 
 bool has_sound_size(const Update& update) {
   const Change change = update.change;
-  if (change < Change::enrol || (change > Change::guarded_spare && change < Change::first_optional)) return false;
+  if (change < Change::enrol || (change > Change::guarded_spare && change < Change::first_optional))
+    return false;
   const std::size_t each = std::max<std::size_t>(item_bytes(change), 1);
   const std::size_t most = change == Change::carry ? kMaxCarriedBytes : kMaxPayloadBytes;
   const std::size_t size = update.items.size();

@@ -6,8 +6,8 @@
 
 namespace meshtime::roster_format {
 
-/// A founding list gains a calendar and places in format 2, further ratings in 3, a spare key in 4, sites in 5,
-/// and in 6 the rule that its spare is guarded.
+/// A founding list gains a calendar and places in format 2, further ratings in 3, a spare key in 4, sites in
+/// 5, and in 6 the rule that its spare is guarded.
 inline constexpr std::uint8_t kFormat = 6;
 inline constexpr std::size_t kEntryBytes = 64;
 /// The flags of an entry.
@@ -33,7 +33,7 @@ struct Header {
   std::vector<DeviceId> voters;
   std::uint32_t places = 0;  ///< How many items with a place follow the entries, in order of device.
   std::optional<PublicKey> spare;
-  std::uint32_t site_bytes = 0;  ///< The size of the blocks of sites that follow the places.
+  std::uint32_t site_bytes = 0;   ///< The size of the blocks of sites that follow the places.
   bool spare_is_guarded = false;  ///< Only it can replace itself.
 };
 

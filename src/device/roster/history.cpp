@@ -171,7 +171,8 @@ Problem RosterHistory::change_settings(const roster_format::Update& update) {
     next.spare = in.array<sizeof(PublicKey)>();
   } else if (update.change == Change::guarded_spare) {
     if (next.guarded_spares.empty()) next.guarded_spares = {next.spare.value_or(PublicKey{})};
-    if (next.guarded_spares.size() == kMaxSpares) return Problem("a roster has at most ", kMaxSpares, " spare keys");
+    if (next.guarded_spares.size() == kMaxSpares)
+      return Problem("a roster has at most ", kMaxSpares, " spare keys");
     next.spare = next.guarded_spares.emplace_back(in.array<sizeof(PublicKey)>());
   } else if (update.change == Change::successor) {
     next.signer = in.array<sizeof(PublicKey)>();

@@ -70,14 +70,16 @@ bool RosterHistory::speaks_for(const RosterHistory& branch) const {
   return false;
 }
 
-// Otherwise the signer could part from the history before a spare was guarded or replaced, and merge that away.
+// Otherwise the signer could part from the history before a spare was guarded or replaced, and merge that
+// away.
 Problem RosterHistory::inherit_spare(const Settings& theirs, Settings& next) {
   const auto is_theirs = [&](const auto& key) { return std::ranges::count(theirs.guarded_spares, key) > 0; };
   if (next.spare && is_theirs(*next.spare)) {
     next.spare = theirs.spare;
     next.guarded_spares = theirs.guarded_spares;
   } else if (!theirs.guarded_spares.empty() && std::ranges::none_of(next.guarded_spares, is_theirs)) {
-    return Problem("the other branch has a spare key that only it can replace. Merge from that branch's folder");
+    return Problem(
+        "the other branch has a spare key that only it can replace. Merge from that branch's folder");
   }
   return {};
 }

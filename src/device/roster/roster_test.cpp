@@ -109,7 +109,8 @@ TEST(Spare, OnlyNamesASuccessorWhoAloneSignsFromThenOn) {
 }
 
 /// Signs whatever it is told to, as a program of a thief's own would.
-Bytes with_update(const Roster& roster, const KeyPair& key, roster_format::Change change, const PublicKey& named) {
+Bytes with_update(const Roster& roster, const KeyPair& key, roster_format::Change change,
+                  const PublicKey& named) {
   Writer one;
   roster_format::write_update(one, {roster.version() + 1, roster.head(), kNoon, change, named, kNoon});
   one.raw(ed25519().sign(key, one.view()));
@@ -123,8 +124,9 @@ TEST(Spare, OnceItIsGuardedOnlyItCanReplaceItself) {
   using roster_format::Change;
   const TestMine mine(6);
   const std::array entries{RosterEntry{test_key(1).public_key}};
-  const RosterPtr founded = open_roster(build_roster(mine.authority, {}, entries, ed25519(), kNoon,
-                                                     roster_format::kFirstVersion, {}, test_key(71).public_key));
+  const RosterPtr founded =
+      open_roster(build_roster(mine.authority, {}, entries, ed25519(), kNoon, roster_format::kFirstVersion,
+                               {}, test_key(71).public_key));
   const RosterAuthority first(mine.authority, kNoon);
   // As releases up to 0.6 did.
   const RosterPtr open = open_roster(roster_bytes(
@@ -133,10 +135,13 @@ TEST(Spare, OnceItIsGuardedOnlyItCanReplaceItself) {
   const RosterPtr upgraded = RosterAuthority(test_key(70), kNoon).name_spare(*open, test_key(71).public_key);
   for (const RosterPtr& roster : {founded, upgraded}) {
     for (const Change change : {Change::spare, Change::guarded_spare, Change::successor})
-      EXPECT_THROW(open_roster(with_update(*roster, mine.authority, change, test_key(9).public_key)), BadInput);
-    const RosterPtr next = open_roster(with_update(*roster, test_key(71), Change::guarded_spare, test_key(72).public_key));
+      EXPECT_THROW(open_roster(with_update(*roster, mine.authority, change, test_key(9).public_key)),
+                   BadInput);
+    const RosterPtr next =
+        open_roster(with_update(*roster, test_key(71), Change::guarded_spare, test_key(72).public_key));
     EXPECT_EQ(next->spare(), test_key(72).public_key);
-    EXPECT_THROW(open_roster(with_update(*next, test_key(71), Change::successor, test_key(9).public_key)), BadInput);
+    EXPECT_THROW(open_roster(with_update(*next, test_key(71), Change::successor, test_key(9).public_key)),
+                 BadInput);
   }
 }
 
@@ -149,7 +154,9 @@ TEST(Spare, ASuccessorHasSignedOnlyWhatBearsItsSignature) {
   const RosterPtr used = RosterAuthority(test_key(71), kNoon).revoke(*named, {{1}});
   EXPECT_TRUE(has_signed(*mine.roster, mine.authority.public_key));
   EXPECT_FALSE(has_signed(*named, heir));
-  EXPECT_FALSE(has_signed(*RosterAuthority(test_key(72), kNoon).revoke(*spare.name_successor(*named, test_key(72).public_key), {{1}}), heir));
+  EXPECT_FALSE(has_signed(*RosterAuthority(test_key(72), kNoon)
+                               .revoke(*spare.name_successor(*named, test_key(72).public_key), {{1}}),
+                          heir));
   EXPECT_TRUE(has_signed(*used, heir));
   EXPECT_TRUE(has_signed(*spare.name_successor(*used, test_key(72).public_key), heir));
 }

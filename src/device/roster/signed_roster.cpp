@@ -198,7 +198,8 @@ bool has_signed(const Roster& roster, const PublicKey& key) {
     const roster_format::Update update = roster_format::read_update(in).value;
     if (update.change == Change::successor) is_signer = std::ranges::equal(update.items, key);
     if (is_signer && !is_signed_by_spare(update.change))
-      return roster.scheme().verify(key, section.first(section.size() - sizeof(Signature)), in.array<sizeof(Signature)>());
+      return roster.scheme().verify(key, section.first(section.size() - sizeof(Signature)),
+                                    in.array<sizeof(Signature)>());
   }
   return key == roster.authority();
 }

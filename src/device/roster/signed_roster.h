@@ -26,8 +26,8 @@ std::uint32_t last_shared_version(const Roster& a, const Roster& b);
 /// True if `device` may sign with `key` under this version.
 bool is_live(const Roster& roster, DeviceId device, const PublicKey& key);
 
-/// True if `key` founded the roster, or has signed an update as its signer. To be named shows nothing, as anybody
-/// can name a public key.
+/// True if `key` founded the roster, or has signed an update as its signer. To be named shows nothing, as
+/// anybody can name a public key.
 bool has_signed(const Roster& roster, const PublicKey& key);
 
 // The rest is for hosts.

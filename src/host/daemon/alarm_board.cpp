@@ -346,8 +346,9 @@ ipc::Alarms AlarmBoard::list(HostTime now) const {
   std::vector<const Posted*> newest_first;
   newest_first.reserve(alarms_.size());
   for (const auto& [key, alarm] : alarms_) newest_first.push_back(&alarm);
-  std::ranges::sort(newest_first, std::greater(),
-                    [&](const Posted* each) { return std::tuple(-listed_age(*each, now), each->arrived, each->id); });
+  std::ranges::sort(newest_first, std::greater(), [&](const Posted* each) {
+    return std::tuple(-listed_age(*each, now), each->arrived, each->id);
+  });
   for (const Posted* alarm : newest_first) {
     all.alarms.push_back({to_string(alarm->id), alarm->issuer, alarm->name, alarm->place, alarm->label,
                           alarm->data, listed_age(*alarm, now), alarm->delay});

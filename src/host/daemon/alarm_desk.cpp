@@ -13,7 +13,8 @@ AlarmDesk::AlarmDesk(const std::filesystem::path& folder, Device& device, Platfo
     if (!std::filesystem::exists(file_)) return;
     const std::chrono::nanoseconds date = std::chrono::system_clock::now().time_since_epoch();
     const std::chrono::nanoseconds since_saved = std::chrono::file_clock::now() - last_write_time(file_);
-    board_.restore(map_file(file_, AlarmBoard::kMaxSavedBytes).bytes, host_now(), date.count(), since_saved.count());
+    board_.restore(map_file(file_, AlarmBoard::kMaxSavedBytes).bytes, host_now(), date.count(),
+                   since_saved.count());
   } catch (const std::runtime_error& error) {
     spdlog::warn("earlier alarms are shown only if another gateway has them: {}", error.what());
   }

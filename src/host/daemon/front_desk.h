@@ -4,13 +4,13 @@
 #include <unordered_map>
 
 #include "host/daemon/alarm_desk.h"
-#include "host/daemon/spot_check_desk.h"
 #include "host/daemon/client_server.h"
 #include "host/daemon/join_list.h"
 #include "host/daemon/log_desk.h"
 #include "host/daemon/neighbour_watch.h"
 #include "host/daemon/past_readings.h"
 #include "host/daemon/platform.h"
+#include "host/daemon/spot_check_desk.h"
 
 namespace meshtime {
 

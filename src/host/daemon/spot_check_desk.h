@@ -12,7 +12,8 @@ class SpotCheckDesk {
   /// Call on each of the device's timers, before its output is taken.
   void run(Device& device, Counter now) {
     if (checks_.should_look(now.ns) && !device.gateways_in_touch().empty()) {
-      if (const auto report = device.mine_report(now)) checks_.look(*report, device.roster(), device.number(), now.ns);
+      if (const auto report = device.mine_report(now))
+        checks_.look(*report, device.roster(), device.number(), now.ns);
     }
     checks_.run([&](std::span<const Errand> errands) { return device.ask(client_, errands, now); }, now.ns);
   }

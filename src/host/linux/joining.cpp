@@ -34,7 +34,9 @@ State state_of(const join::Progress& progress) {
   if (progress.word == key_ended)
     return {"key_ended", "A neighbour says that its key has been retired or revoked. It needs a new folder."};
   if (progress.false_rosters > 0)
-    return {"false_roster", "A neighbour sent a roster that is not that authority's, or that --signer has never signed. It asks the others."};
+    return {"false_roster",
+            "A neighbour sent a roster that is not that authority's, or that --signer has never signed. It "
+            "asks the others."};
   if (progress.word == other_mine)
     return {"other_mine", "The neighbours that have answered have another authority. Check that key."};
   return {"unheard", "No neighbour has answered yet."};
@@ -50,9 +52,9 @@ class Joiner final : public RadioPort {
         loop_([] {}, [this] { signalled_ = true; }),
         wall_(config.host_slew_ppb),
         radio_(config.radio, oscillator_, wall_),
-        newcomer_(
-            {key_, authority, kNetwork, random_word(), &ed25519(), std::make_shared<DiskSpool>(folder_), signer_},
-            now()),
+        newcomer_({key_, authority, kNetwork, random_word(), &ed25519(), std::make_shared<DiskSpool>(folder_),
+                   signer_},
+                  now()),
         socket_(bind_local(folder_ / ipc::kJoiningSocketFile, SOCK_STREAM, 0660)) {
     listen(socket_.get(), SOMAXCONN);
     watch(socket_.get(), [this] { tell_client(); });

@@ -23,6 +23,7 @@ const FIRST_NAMES = 6;
 const FIRST_PLACES = 3;
 /** The share of the screen that the pinned alarms' readings may cover. */
 const MOST_PINNED = 0.4;
+const MOST_PINNED_LINES = 10;
 const SETTLING_MS = 120000;
 /** @type {Set<string>} The findings whose devices are all named. */
 const opened = new Set();
@@ -59,7 +60,8 @@ function statusText({status, troubles}) {
 /** @param {DeviceRow} device */
 function heardText({last_heard_s: heard, on_the_word_of: gateway}) {
   if (heard === null) return '–';
-  return show(heard + (mineIsLive ? 0 : Math.round(sinceMine())), 's ago') + (gateway ? `, says ${gateway}` : '');
+  return show(heard + (mineIsLive ? 0 : Math.round(sinceMine())), 's ago') +
+      (gateway ? `, says ${gateway}` : '');
 }
 
 /** @param {DeviceRow} device */
@@ -170,9 +172,8 @@ function addDevices(parent, devices) {
   ];
   /** @param {DeviceRow} each */
   const cells = (each) =>
-      [each.name, placeOf(each), statusText(each), show(halfWidthUs(each), 'µs'),
-       heardText(each), each.group ?? '–', each.flagged_by.join(', '),
-       each.backlog === null ? 'unknown' : show(each.backlog),
+      [each.name, placeOf(each), statusText(each), show(halfWidthUs(each), 'µs'), heardText(each),
+       each.group ?? '–', each.flagged_by.join(', '), each.backlog === null ? 'unknown' : show(each.backlog),
        each.oldest_exposed_s === null ? 'unknown' : show(each.oldest_exposed_s || null, 's'),
        show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.battery,
        each.software ?? '–', show(each.roster_version)];
@@ -214,7 +215,8 @@ function showLists() {
 
 /** What the reader must know of the page itself, or nothing while it is live. */
 function notLiveText() {
-  if (mineIsLive) return alarmsAreLive ? '' : 'NOT LIVE: there is no news of alarms, so a new one would not show.';
+  if (mineIsLive)
+    return alarmsAreLive ? '' : 'NOT LIVE: there is no news of alarms, so a new one would not show.';
   return `NOT LIVE: no news of the mine${knowsMine() ? ` for ${ageText(sinceMine())}` : ''}.` +
       (alarmsAreLive ? '' : ' A new alarm would not show.');
 }
@@ -226,22 +228,19 @@ function notLiveText() {
  */
 function showPinned(heading, leading) {
   const [pin, fresh] = [byId('pinned', HTMLElement), document.createElement('div')];
-  const isScrolled = byId('alarm-kinds', HTMLElement).getBoundingClientRect().top < 0;
-  const warning = notLiveText();
-  pin.hidden = !warning && !(leading.length && isScrolled);
-  pin.style.position = isScrolled ? '' : 'static';
+  pin.hidden = !leading.length ||
+      byId('alarm-kinds', HTMLElement).getBoundingClientRect().top >=
+          byId('not-live', HTMLElement).offsetHeight;
   if (pin.hidden) return;
-  if (warning) add(fresh, 'p', warning, 'not-live');
-  if (leading.length && isScrolled) add(fresh, 'p', heading);
-  const kept = fresh.children.length;
-  for (const {label, name, place, data_shown: data} of isScrolled ? leading.slice(0, FIRST_ROWS.findings) : []) {
+  add(fresh, 'p', heading);
+  for (const {label, name, place, data_shown: data} of leading.slice(0, MOST_PINNED_LINES)) {
     const line = add(fresh, 'p');
     add(line, 'bdi', label || 'Alarm');
     add(line, 'bdi', ` from ${name}${place && ` (${place})`} `);
     add(line, 'bdi', data ?? '');
   }
   morph(pin, fresh);
-  while (pin.children.length > kept && pin.offsetHeight > MOST_PINNED * innerHeight) pin.lastChild?.remove();
+  while (pin.children.length > 1 && pin.offsetHeight > MOST_PINNED * innerHeight) pin.lastChild?.remove();
 }
 
 function showAlarms() {
@@ -254,10 +253,13 @@ function showAlarms() {
       `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
       `Alarms in the last day: ${alarms.length || (knowsAlarms ? 'none' : 'unknown')}`;
   // The marks keep a label in another script from reordering the counts.
-  const kinds = [...labels].map(([label, times]) => `\u2068${label || 'no label'}\u2069 (${times})`).join(', ');
+  const kinds =
+      [...labels].map(([label, times]) => `\u2068${label || 'no label'}\u2069 (${times})`).join(', ');
   say('alarm-count', alarmsAreLive ? count : `${count}, but there is no news of alarms now`);
+  say('not-live', notLiveText());
   say('alarm-kinds', fresh.length > 1 ? kinds : '');
-  document.title = `${notLiveText() && 'NOT LIVE! '}${fresh.length ? `${count}! ` : ''}The mine, from ${mine.gateway}`;
+  document.title =
+      `${notLiveText() && 'NOT LIVE! '}${fresh.length ? `${count}! ` : ''}The mine, from ${mine.gateway}`;
   byId('alarm-box', HTMLElement).className = fresh.length ? 'ringing' : '';
   byId('seen', HTMLButtonElement).hidden = fresh.length === 0;
   /** @type {(parent: HTMLElement, first: Alarm[]) => void} */
@@ -268,7 +270,7 @@ function showAlarms() {
     }
   };
   const rest = showList('alarms', [...fresh, ...alarms.filter(isSeen)], fill, fresh.length, labels.size);
-  showPinned(`${count}: ${kinds}`, fresh.slice(0, labels.size));
+  showPinned(`${count}: ${kinds}`, fresh.slice(0, Math.max(FIRST_ROWS.alarms, labels.size)));
   say('unlisted-alarms', rest ? `And ${show(rest)} that were marked as seen.` : '');
   if (String(fresh.map((each) => each.id)) === String(map.alarms.map((each) => each.id))) return;
   map.alarms = fresh;
@@ -364,12 +366,16 @@ for (const event of ['beforeprint', 'afterprint']) {
     showLists();
   });
 }
-poll(() => 'mine.json', (/** @type {Mine} */ latest) => {
-  [mine, mineIsLive, sinceMine] = [latest, true, stopwatch()];
-  showMine();
-  return 'Live';
-}, 2000, knowsMine(), () => {
-  mineIsLive = false;
-  showAlarms();
-  if (knowsMine()) showLists();
-});
+poll(
+    () => 'mine.json',
+    (/** @type {Mine} */ latest) => {
+      [mine, mineIsLive, sinceMine] = [latest, true, stopwatch()];
+      showMine();
+      return 'Live';
+    },
+    2000, knowsMine(),
+    () => {
+      mineIsLive = false;
+      showAlarms();
+      if (knowsMine()) showLists();
+    });

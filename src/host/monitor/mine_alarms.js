@@ -30,7 +30,8 @@ function firstOfEach(alarms, kindOf) {
 }
 
 /**
- * Puts first the newest of each label, and then of each device, so that a run of tremors hides no other alarm.
+ * Puts first the newest of each label, and then of each device, so that a run of tremors hides no other
+ * alarm.
  * @param {Alarm[]} newestFirst
  */
 function repeatsLast(newestFirst) {

@@ -52,6 +52,7 @@ class Judge {
 
   MineView run() {
     list_devices();
+    take_reports();
     discount_faulty_accusers();
     list_neighbours();
     mine_.tolerated_faults = roster_.rules().tolerated_faults;
@@ -125,6 +126,9 @@ class Judge {
       if (entry.gateway && device != gateway_ && std::ranges::count(report_.gateways_in_touch, device) == 0)
         out_of_touch_.push_back(device);
     }
+  }
+
+  void take_reports() {
     for (const HeardDevice& heard : report_.devices) {
       const auto view = views_.find(heard.device);
       if (view == views_.end()) continue;

@@ -185,7 +185,8 @@ TEST_F(MineViewTest, AnotherGatewaysWordYieldsOnlyToAllTheNeighbours) {
 }
 
 TEST_F(MineViewTest, AFindingListsItsPlacesWhateverTheOrderOfTheNames) {
-  update(authority.place(*roster, std::vector<NewPlace>{{4, "30 m"}, {0, "900 m"}, {2, "0 m"}, {1, "900 m"}, {3, "60 m"}}));
+  update(authority.place(
+      *roster, std::vector<NewPlace>{{4, "30 m"}, {0, "900 m"}, {2, "0 m"}, {1, "900 m"}, {3, "60 m"}}));
   for (HeardDevice& heard : report.devices) heard.health.too_thin = true;
   const Finding finding = view().findings.at(0);
   EXPECT_THAT(finding.places, ElementsAre("30 m", "900 m", "0 m", "60 m"));

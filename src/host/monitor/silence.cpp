@@ -18,7 +18,8 @@ bool has_room(const std::vector<DeviceId>& lost, DeviceId device, const Roster& 
 }
 
 bool hears(const HeardDevice& heard, DeviceId device) {
-  return heard.age <= kSilentAfter && heard.device != device && std::ranges::count(heard.neighbours, device) > 0 &&
+  return heard.age <= kSilentAfter && heard.device != device &&
+         std::ranges::count(heard.neighbours, device) > 0 &&
          std::ranges::count(heard.health.lost, device) == 0;
 }
 
@@ -204,7 +205,8 @@ std::vector<const HeardDevice*> contested_reports(const MineReport& report, cons
   }
   for (const HeardDevice& heard : report.devices) {
     for (const DeviceId device : heard.neighbours) {
-      if (told_of_loss.contains(device) && hears(heard, device)) told_it_is_heard[device].push_back(heard.gateway);
+      if (told_of_loss.contains(device) && hears(heard, device))
+        told_it_is_heard[device].push_back(heard.gateway);
     }
   }
   std::vector<const HeardDevice*> contested;

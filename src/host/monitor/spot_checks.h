@@ -1,12 +1,13 @@
-// Asks devices themselves whether they are alive, where only another gateway says so and others deny it. No I/O.
+// Asks devices themselves whether they are alive, where only another gateway says so and others deny it. No
+// I/O.
 #pragma once
 
 #include "host/monitor/roll_call.h"
 
 namespace meshtime::monitor {
 
-/// A fall leaves its edges contested for good, and questions are rationed, so each device is asked only now and
-/// then. `now` is on any clock that never stops.
+/// A fall leaves its edges contested for good, and questions are rationed, so each device is asked only now
+/// and then. `now` is on any clock that never stops.
 class SpotChecks {
  public:
   static constexpr Nanos kLookEvery = 10 * kSecond;

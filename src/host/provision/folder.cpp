@@ -124,7 +124,8 @@ RosterPtr roster_or_its_copy(const fs::path& folder, const Scheme& scheme) {
   }
 }
 
-void pin_authority(const fs::path& folder, const PublicKey& authority, const std::optional<PublicKey>& signer) {
+void pin_authority(const fs::path& folder, const PublicKey& authority,
+                   const std::optional<PublicKey>& signer) {
   const std::string lines = to_hex(authority) + '\n' + (signer ? to_hex(*signer) + '\n' : "");
   publish_file(folder / kAuthorityFile, bytes_of(lines), Publish::replace);
 }

@@ -28,7 +28,7 @@ void save_roster(const std::filesystem::path& file, const Roster& roster);
 RosterPtr roster_or_its_copy(const std::filesystem::path& folder, const Scheme& scheme = ed25519());
 
 void pin_authority(const std::filesystem::path& folder, const PublicKey& authority,
- const std::optional<PublicKey>& signer = {});
+                   const std::optional<PublicKey>& signer = {});
 std::optional<PublicKey> pinned_authority(const std::filesystem::path& folder);
 /// The authority's successor, if one was pinned with it.
 std::optional<PublicKey> pinned_signer(const std::filesystem::path& folder);

@@ -131,11 +131,13 @@ void Mine::make_spare(const std::filesystem::path& file, TrueTime now, std::file
   if (!is_draft()) {
     if (present.empty() && roster_->spare_is_guarded()) {
       present = folder_ / kSpareKeyFile;
-      if (!exists(present)) throw BadInput("only the spare key can replace the spare: name its file with --spare");
+      if (!exists(present))
+        throw BadInput("only the spare key can replace the spare: name its file with --spare");
     }
     const KeyPair signer = present.empty() ? key_ : read_key(present);
     if (!present.empty() && signer.public_key != roster_->spare())
-      throw BadInput(fmt::format("{} is not this roster's spare key: name its file with --spare", present.string()));
+      throw BadInput(
+          fmt::format("{} is not this roster's spare key: name its file with --spare", present.string()));
     RosterPtr next = RosterAuthority(signer, now).name_spare(*roster_, spare.public_key);
     write_key(file, spare);
     return commit(std::move(next));

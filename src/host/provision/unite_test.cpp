@@ -274,19 +274,23 @@ TEST(Merge, UndoesNothingThatTheSpareHasSigned) {
   const auto replaced = [](const RosterPtr& roster, std::uint32_t key) {
     return RosterAuthority(test_key(key - 1), kNoon).name_spare(*roster, test_key(key).public_key);
   };
-  const auto parted = [&](const RosterPtr& roster) { return signer.place(*roster, std::vector<NewPlace>{{1, "face"}}); };
+  const auto parted = [&](const RosterPtr& roster) {
+    return signer.place(*roster, std::vector<NewPlace>{{1, "face"}});
+  };
   const RosterPtr open = signer.name_spare(*mine.roster, test_key(50).public_key);
   const RosterPtr guarded = replaced(open, 51);
   const RosterPtr newest = replaced(guarded, 52);
   for (const RosterPtr& from : {mine.roster, open, guarded}) {
-    for (const RosterPtr& both : {merged(mine.authority, parted(from), newest), merged(mine.authority, newest, parted(from))}) {
+    for (const RosterPtr& both :
+         {merged(mine.authority, parted(from), newest), merged(mine.authority, newest, parted(from))}) {
       EXPECT_EQ(both->spare(), test_key(52).public_key);
       EXPECT_TRUE(both->spare_is_guarded());
     }
   }
   const RosterPtr own_spare = signer.name_spare(*open, test_key(60).public_key);
   for (const RosterPtr& stolen : {own_spare, replaced(own_spare, 61)})
-    EXPECT_THAT([&] { merged(mine.authority, stolen, newest); }, ThrowsMessage<BadInput>(HasSubstr("only it can replace")));
+    EXPECT_THAT([&] { merged(mine.authority, stolen, newest); },
+                ThrowsMessage<BadInput>(HasSubstr("only it can replace")));
   EXPECT_EQ(merged(mine.authority, newest, own_spare)->spare(), test_key(52).public_key);
 }
 

@@ -67,8 +67,7 @@ function show(start) {
 function filter(start = 0) {
   const [device, label, only] = FILTERS.map((id) => field(id).value);
   const ordered = only === 'unordered' ? fullyOrdered() : new Set();
-  view.rows = allRows
-                  .filter((row) => !ordered.has(row))
+  view.rows = allRows.filter((row) => !ordered.has(row))
                   .filter(
                       (row) => (!device || row.name === device) &&
                           row.label.toLowerCase().includes(label.toLowerCase()) &&
@@ -137,14 +136,16 @@ function jump() {
 
 /** How far UTC may be from the times that are not called UTC, where anything is known of it. */
 function utcWords() {
-  const offsets = allRows.flatMap(({utc, doubt, at, spans: {truth}}) =>
-      truth && !utc && !doubt ? [[Number(truth.from - at), Number(truth.from - at) + truth.width]] : []);
+  const offsets = allRows.flatMap(
+      ({utc, doubt, at, spans: {truth}}) =>
+          truth && !utc && !doubt ? [[Number(truth.from - at), Number(truth.from - at) + truth.width]] : []);
   if (!offsets.length) return '';
   const [least, most] = offsets.reduce((a, b) => [Math.min(a[0], b[0]), Math.max(a[1], b[1])]);
   const signed = (/** @type {number} */ ns, /** @type {boolean} */ up) =>
       (ns < 0 ? '−' : '+') + duration(Math.abs(ns), up === ns < 0 ? Math.floor : Math.ceil);
-  return `No feed held the mine's clock to UTC for ${count(offsets.length)} of these events. For UTC, add between ${
-      signed(least, false)} and ${signed(most, true)} to any of their times. That does not affect their order, or the gaps between them.`;
+  return `No feed held the mine's clock to UTC for ${
+      count(offsets.length)} of these events. For UTC, add between ${signed(least, false)} and ${
+      signed(most, true)} to any of their times. That does not affect their order, or the gaps between them.`;
 }
 
 function drawHeading() {

@@ -136,7 +136,8 @@ function runWords(runs) {
 }
 
 /**
- * The rows below that are not shown to have come after it. Their own words say so, but a filter may hide them.
+ * The rows below that are not shown to have come after it. Their own words say so, but a filter may hide
+ * them.
  * @param {Row} row
  */
 function openBelow(row) {
@@ -144,7 +145,7 @@ function openBelow(row) {
   const runs = [];
   for (const {number, unordered} of allRows.slice(row.number, lastOpenWith[row.number])) {
     if (!unordered.some(({first, last}) => first <= row.number && row.number <= last)) continue;
-    const last = runs.at(-1);
+    const last = runs[runs.length - 1];
     if (last?.last === number - 1) {
       last.last = number;
     } else {
@@ -158,7 +159,8 @@ function openBelow(row) {
 function belowWords(row) {
   const runs = row.doubt || !row.time ? [] : openBelow(row);
   if (!runs.length) return '';
-  return `Not shown to be before ${runWords(runs.slice(0, MOST_RUNS))}${runs.length > MOST_RUNS ? ', and others' : ''}.`;
+  return `Not shown to be before ${runWords(runs.slice(0, MOST_RUNS))}${
+      runs.length > MOST_RUNS ? ', and others' : ''}.`;
 }
 
 /** @param {Row} row */

@@ -93,7 +93,8 @@ function openPairs(below, above, counts) {
     const runs = row.unordered.filter(counts);
     pairs += above.countIn(runs);
     for (const {first, last} of named.length < MOST_NAMED ? runs : []) {
-      for (const other of above.rows.slice(above.upTo[first - 1], above.upTo[last]).slice(0, MOST_NAMED - named.length))
+      for (const other of above.rows.slice(above.upTo[first - 1], above.upTo[last])
+               .slice(0, MOST_NAMED - named.length))
         named.push([other, row]);
     }
   }
@@ -122,7 +123,11 @@ function hiddenWords(sound) {
   const hidden = new SoundRows(allRows.filter((row) => !shown.has(row)));
   const sides = [openPairs(sound, hidden, () => true), openPairs(hidden, sound, () => true)];
   const pairs = sides[0].pairs + sides[1].pairs;
-  const named = sides.flatMap((side) => side.named).sort((a, b) => a[0].number - b[0].number).slice(0, MOST_NAMED);
-  const words = named.map((pair) => pair.map((row) => shown.has(row) ? `row ${count(row.number)}` : rowName(row)).join(' and '));
-  return pairs ? `Pairs with an event that is not shown, and no proven order: ${count(pairs)}. They are ${words.join('; ')}${pairs > named.length ? '; and others, which their rows name' : ''}.` : '';
+  const named =
+      sides.flatMap((side) => side.named).sort((a, b) => a[0].number - b[0].number).slice(0, MOST_NAMED);
+  const words = named.map(
+      (pair) => pair.map((row) => shown.has(row) ? `row ${count(row.number)}` : rowName(row)).join(' and '));
+  return pairs ? `Pairs with an event that is not shown, and no proven order: ${count(pairs)}. They are ${
+                     words.join('; ')}${pairs > named.length ? '; and others, which their rows name' : ''}.` :
+                 '';
 }

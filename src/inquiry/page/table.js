@@ -73,7 +73,7 @@ function timeCell(row) {
 function readable(escaped) {
   try {
     return escaped.replace(/(\\x[89a-f][0-9a-f])+/g, (run) => {
-      const text = decodeURIComponent(run.replaceAll('\\x', '%'));
+      const text = decodeURIComponent(run.replace(/\\x/g, '%'));
       return /[\p{C}\p{Zl}\p{Zp}]/u.test(text) ? run : text;
     });
   } catch {

@@ -27,13 +27,15 @@ class Scale {
       std::ranges::sort(*marks);
     }
   }
-  /// Raises each row's value to the greatest among those that it is after, but not past `most`. True if any rose.
+  /// Raises each row's value to the greatest among those that it is after, but not past `most`. True if any
+  /// rose.
   bool raise(std::vector<Nanos>& values, const std::vector<Nanos>& most) const {
     bool rose = false;
     Nanos reached = INT64_MIN;
     auto ended = ends_.begin();
     for (const auto& [at, row] : beginnings_) {
-      for (; ended != ends_.end() && ended->first < at; ++ended) reached = std::max(reached, values[ended->second]);
+      for (; ended != ends_.end() && ended->first < at; ++ended)
+        reached = std::max(reached, values[ended->second]);
       if (std::min(reached, most[row]) <= values[row]) continue;
       values[row] = std::min(reached, most[row]);
       rose = true;
@@ -58,7 +60,8 @@ std::vector<Scale> scales_of(std::span<const TimelineRow> rows) {
     if (!counts(row)) continue;
     const Timing& timing = rows[row].event.timing;
     const Answer& answer = timing.answer;
-    if (const auto& truth = answer.true_interval; truth && in_range(truth)) scales[0].add(row, in_nanos(*truth));
+    if (const auto& truth = answer.true_interval; truth && in_range(truth))
+      scales[0].add(row, in_nanos(*truth));
     if (const auto& group = answer.group_interval; group && in_range(group))
       groups[{answer.era, answer.group}].add(row, in_nanos(*group));
     if (!timing.rewound && answer.reason != Reason::own_clock_fault)
@@ -75,7 +78,8 @@ std::vector<Scale> scales_of(std::span<const TimelineRow> rows) {
 }
 
 /// Each call turns the order of the rows round first.
-void raise_until_in_order(std::vector<Scale>& scales, std::vector<Nanos>& values, const std::vector<Nanos>& most) {
+void raise_until_in_order(std::vector<Scale>& scales, std::vector<Nanos>& values,
+                          const std::vector<Nanos>& most) {
   for (Scale& scale : scales) scale.mirror();
   for (bool rose = true; std::exchange(rose, false); std::ranges::reverse(scales)) {
     for (const Scale& scale : scales) rose = scale.raise(values, most) || rose;
@@ -109,7 +113,8 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
   // First each row leaves room for those after it, and then it follows those before it.
   std::vector<Scale> scales = scales_of(rows);
   raise_until_in_order(scales, less_latest, less_earliest);
-  for (std::size_t row = 0; row < rows.size(); ++row) times[row] = std::min(times[row], latest.emplace_back(-less_latest[row]));
+  for (std::size_t row = 0; row < rows.size(); ++row)
+    times[row] = std::min(times[row], latest.emplace_back(-less_latest[row]));
   raise_until_in_order(scales, times, latest);
   for (std::size_t row = 0; row < rows.size(); ++row) {
     const auto range = range_of(rows[row].event.timing);
@@ -117,8 +122,9 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
     if (!range || !shown) continue;
     const Nanos at = times[row];
     const Nanos half_width = std::max(at - range->earliest.ns, range->latest.ns - at);
-    rows[row].time = {at, half_width,
-                      shown->utc && at - half_width <= shown->bounds.earliest && shown->bounds.latest <= at + half_width};
+    rows[row].time = {
+        at, half_width,
+        shown->utc && at - half_width <= shown->bounds.earliest && shown->bounds.latest <= at + half_width};
   }
 }
 

@@ -5,8 +5,8 @@
 
 namespace meshtime::inquiry {
 
-/// Gives each row the middle of its `rough_interval`, moved within that as far as it must be so that no row which
-/// is proven later has an earlier time. verifier/placed_times.py must find the same.
+/// Gives each row the middle of its `rough_interval`, moved within that as far as it must be so that no row
+/// which is proven later has an earlier time. verifier/placed_times.py must find the same.
 void place_times(std::span<TimelineRow> rows, Edition edition);
 
 /// Of the rows whose time is not called UTC, though they have bounds on true time.

@@ -73,7 +73,9 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone, Edit
       {"true_earliest_ns", edge(answer.true_interval, false)},
       {"true_latest_ns", edge(answer.true_interval, true)},
       {"digest", to_hex(event.digest)},
-      {"time", !time ? "" : time->utc ? zone.format(time->at) : zone.format_unproven(time->at)},
+      {"time", !time       ? ""
+               : time->utc ? zone.format(time->at)
+                           : zone.format_unproven(time->at)},
       {"era", std::to_string(answer.era.number)},
       {"label", event.label},
       {"place", event.place},
