@@ -1,11 +1,13 @@
-# H317: A replaced authority key can take a newcomer
+# H317: A replaced authority key could take a newcomer
 
-Found by an independent tester of the fleet's tools (a model).
+`join --signer` now pins the successor beside the founding key, and the newcomer takes only a roster that the successor has signed.
 
-**How it showed.** After `roster recover`, the lost folder was used, with a gateway of its own, to admit a unit that was asking to join. The true `admit` then did not bring it in, and `install` on it was refused.
+**How it showed.** After `roster recover`, the lost folder was used, with a gateway of its own, to admit a unit that was asking to join. The true `admit` then did not bring it in. An independent tester found it (a model).
 
-**Cause.** A newcomer knows only the mine's first key (`Newcomer::finish`).
+**Cause.** A newcomer knew only the mine's first key, and the old history is a valid roster of that key.
 
-**Fix.** Not tried, so it is open. The tester proposed that `join` pin the present signer too.
+**Fix.** The first idea was to ask that the roster *name* the pinned key as its signer. But the old key can name any public key, by a spare of its own, in a mine whose spare is unguarded. So the pinned key must have signed an update, which covers all the history before it. A later successor does no harm.
 
-**Test.** `fleet/replaced_authority_key_takes_a_newcomer.py`, an expected failure.
+A unit that is given no `--signer` knows nothing that tells the two histories apart. `recover` and `roster show` print the key to give.
+
+**Test.** `fleet/replaced_authority_key_takes_a_newcomer.py` and `Spare.ASuccessorHasSignedOnlyWhatBearsItsSignature`.

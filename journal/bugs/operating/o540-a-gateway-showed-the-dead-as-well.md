@@ -14,11 +14,20 @@ A report is proven only to the gateway that takes it.
 
 In part. A gateway's word is set aside if no neighbour still names the device, and more than may lie have told other gateways that they have lost it.
 
-A liar that also speaks for a neighbour is still believed, as that is just how a fall between two gateways looks. Two ways to close this were weighed, and not built. Asking devices at random is too slow: at eight a round, a page needs eleven hours for 8,000. Reports that every gateway can check need a signature or a hash chain in each, which costs air and firmware.
+A liar that also speaks for a neighbour looks just like a fall between two gateways, and only the device can tell those apart. So the gateway asks it, with the question that a GO uses, which no gateway can answer for it. After two calls with no answer, the other gateway's word on who hears it is set aside.
+
+| who asks | outcome |
+| --- | --- |
+| `mine`, `metrics` and the page, as they judge | Not built. A fall leaves its edges contested for good, so every scrape would spend the ration that a GO needs, and wait up to 20 s |
+| The daemon, every two minutes for each contested device | Chosen. It needs no change of any protocol, and a sound fall never reads as unknown |
+| Anybody, at random | Too slow: at eight a round, eleven hours for 8,000 devices |
+| Nobody, with reports that every gateway can check | A signature or a hash chain in each report, which costs air |
+
+Where all of a device's neighbours report to the liar, nothing is contested. Its row then names the gateway whose word it is.
 
 ## Test
 
-`guards/lying_gateway_shows_the_dead_as_well.py` and `MineViewTest.AnotherGatewaysWordYieldsOnlyToAllTheNeighbours`. Open: `guards/lying_gateway_says_that_it_hears_the_dead.py`.
+`guards/lying_gateway_shows_the_dead_as_well.py`, `guards/lying_gateway_says_that_it_hears_the_dead.py` and `RollCallTest.OnlyItsOwnAnswerTells...`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# T963, V965, T966 and S967: faults that nothing in reach can see
+# V965, T966 and S967: faults that nothing in reach can see
 
 Found by testers and readers of the manual, whose notes had no tests (models).
 
@@ -8,7 +8,6 @@ Found by testers and readers of the manual, whose notes had no tests (models).
 
 | bug | looks the same as | the only rule that would close it |
 | --- | --- | --- |
-| T963, an era from a fast laptop on a stopped device | a right era, on a host whose date has stood still since the blackout that made it necessary | Go by the host's date. That refuses the usual repair |
 | V965, a lone false accusation | a true one, as an accusation carries no proof | Never doubt on one word. That clears a stepped counter whenever one journal survives |
 | T966, three changes of rate that cancel | no change, at both readings | Never use the kernel's declared rate, which makes bounds several times wider |
 | S967, a liar in a pair | a fault of the device's own counter | Ignore a lone witness, and so sign wrong times |
