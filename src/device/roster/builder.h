@@ -18,7 +18,8 @@ using Sites = std::map<DeviceId, Site>;
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme = ed25519(), TrueTime effective = {},
                    std::uint32_t version = roster_format::kFirstVersion, std::span<const DeviceId> first = {},
-                   const std::optional<PublicKey>& spare = {}, const Sites& sites = {});
+                   const std::optional<PublicKey>& spare = {}, const Sites& sites = {},
+                   bool guard_spare = true);
 
 /// The voters of the next seating, one safe step nearer to those that a fresh draw among the devices `alive`
 /// would give. Absent when they are those already. If a quorum is alive, one is after the step.

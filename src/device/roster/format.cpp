@@ -102,10 +102,11 @@ std::size_t item_bytes(Change change) {
 
 void write_header(Writer& out, const Header& header) {
   const FurtherRatings further = further_of(header.rules.ratings);
-  const bool sited = header.site_bytes > 0 || header.spare;
-  const bool plain = further == further_of({}) && !sited;
+  const bool sited = header.site_bytes > 0 || header.spare_is_guarded;
+  const bool plain = further == further_of({}) && !header.spare && !sited;
   out.raw(kFoundingMagic);
-  out.byte(header.spare_is_guarded ? kFormat : sited ? kSitedFormat : plain ? kPlainFormat : kRatedFormat);
+  const std::uint8_t unsited = header.spare ? kSparedFormat : plain ? kPlainFormat : kRatedFormat;
+  out.byte(header.spare_is_guarded ? kFormat : sited ? kSitedFormat : unsited);
   out.word(header.version);
   out.raw(header.authority);
   write_signed(out, header.effective.ns);

@@ -218,8 +218,8 @@ Mine::Draft Mine::draft() const {
 
 void Mine::found(const Draft& draft, TrueTime now, std::uint32_t version, std::span<const DeviceId> first) {
   const auto [entries, sites] = entries_and_sites(draft.devices, 0);
-  commit(open_roster(
-      build_roster(key_, draft.rules, entries, ed25519(), now, version, first, draft.spare, sites)));
+  commit(open_roster(build_roster(key_, draft.rules, entries, ed25519(), now, version, first, draft.spare,
+                                  sites, roster_->spare_is_guarded())));
 }
 
 }  // namespace meshtime

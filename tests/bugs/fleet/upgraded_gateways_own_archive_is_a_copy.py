@@ -18,10 +18,10 @@ ENDED = 4
 
 
 def case(folder: Path) -> None:
+    old = Path(os.environ.get("OLD") or released("0.5"))
     mine, archive = Mine(folder, 5, reach=4, gateways=[0, ENDED], voters=range(4)), folder / "all"
     own = mine.archives[ENDED]
     if not CONTROL:
-        old = Path(os.environ.get("OLD") or released("0.5"))
         mine.launch(ENDED, "sh", "-c", f'exec {old}/bin/meshtimed "$@"')
         until((own / "gateway").exists, "the archive of 0.5")
         time.sleep(3)

@@ -46,6 +46,6 @@ def case(folder: Path) -> None:
                     f"true time is {off} ns from {row}, and the doubt is {doubt}")
     require("for UTC" in command("timeline", archive).stderr, "the doubt about UTC is not told")
     text("seal", archive)
-    text("bundle", archive, "--from", listed[-150]["earliest_ns"], "--out", folder / "bundle")
+    text("bundle", archive, "--from", listed[0]["earliest_ns"], "--out", folder / "bundle")
     done = run("env", "-C", SOURCE, "/usr/bin/python3", "-B", "-m", "verifier.bundle", folder / "bundle")
     require(done.returncode == 0, f"the second verifier finds other times: {done.stdout[-500:]}")

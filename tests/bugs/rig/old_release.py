@@ -13,12 +13,13 @@ SKIPPED = 77
 
 
 def released(version: str) -> Path:
-    """Its build. The case is skipped if the history does not reach it."""
+    """Its build, which founds any mine from now on. The case is skipped if the history does not reach it."""
     folder = BUILD / f"released-{version}"
     built = subprocess.run([SOURCE / "tests/client/build-released", folder, COMMITS[version]], check=False)
     if built.returncode == SKIPPED:
         sys.exit(SKIPPED)
     built.check_returncode()
+    daemons.FOUNDER = folder / "build"
     return folder / "build"
 
 

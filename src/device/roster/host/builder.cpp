@@ -75,8 +75,8 @@ bool among(std::span<const DeviceId> devices, DeviceId device) {
 
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme, TrueTime effective, std::uint32_t version,
-                   std::span<const DeviceId> first, const std::optional<PublicKey>& spare,
-                   const Sites& sites) {
+                   std::span<const DeviceId> first, const std::optional<PublicKey>& spare, const Sites& sites,
+                   bool guard_spare) {
   check_rules(rules).raise<BadInput>();
   if (entries.size() > kMaxDevices)
     throw BadInput(fmt::format("a roster holds at most {} devices", kMaxDevices));
@@ -98,7 +98,7 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
       out, {version, authority.public_key, effective, rules, devices,
             lowest_tickets(fixed, authority.public_key, scheme),
             static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes), spare,
-            static_cast<std::uint32_t>(blocks.view().size()), spare.has_value()});
+            static_cast<std::uint32_t>(blocks.view().size()), spare && guard_spare});
   for (const RosterEntry& entry : entries) roster_format::write_entry(out, entry);
   out.raw(places.view());
   out.raw(blocks.view());
