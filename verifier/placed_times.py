@@ -47,14 +47,26 @@ def _raised(scales: Iterable[Scale], least: list[int], most: list[int]) -> list[
     return values
 
 
+def shown_bounds(event: Event) -> Bounds | None:
+    """Those on true time, if it has any."""
+    answer = event.answer
+    return answer.rough if answer.anchored else answer.true_interval or answer.rough or event.estimate
+
+
+def reach(at: int, bounds: Bounds) -> int:
+    return max(at - bounds.earliest, bounds.latest - at)
+
+
 def placed_times(events: list[Event], gaps: list[Bounds | None]) -> list[Bounds | None]:
     """Each row's time is the middle of these. `gaps` are against the row above."""
     found = [event.answer.rough or event.estimate for event in events]
     ranges = [each or Bounds(0, 0) for each in found]
+    tightest = [shown if shown and each.earliest <= shown.earliest and shown.latest <= each.latest else each
+                for each, shown in zip(ranges, map(shown_bounds, events))]
     scales = _scales(events, gaps)
     mirrored = ({row: Bounds(-span.latest, -span.earliest) for row, span in scale.items()} for scale in scales)
     negated = _raised(mirrored, [-each.latest for each in ranges], [-each.earliest for each in ranges])
     latest = [-each for each in negated]
-    times = _raised(scales, [min(sum(each) // 2, most) for each, most in zip(ranges, latest)], latest)
-    reaches = (max(at - each.earliest, each.latest - at) for at, each in zip(times, ranges))
-    return [known and Bounds(at - reach, at + reach) for known, at, reach in zip(found, times, reaches)]
+    times = _raised(scales, [min(sum(each) // 2, most) for each, most in zip(tightest, latest)], latest)
+    return [known and Bounds(at - reach(at, each), at + reach(at, each))
+            for known, at, each in zip(found, times, tightest)]

@@ -13,7 +13,7 @@ from .events import Event
 from .names import group_text
 from .order import AFTER, BEFORE, CANNOT_TELL, Comparison, compare, witnessed
 from .pairs import Pairs
-from .placed_times import placed_times
+from .placed_times import placed_times, reach, shown_bounds
 from .roster import Roster
 from .wire import Bounds, require
 
@@ -42,11 +42,14 @@ def _edges(earliest: str, latest: str, bounds: Bounds | None) -> dict[str, objec
 
 def _own_cells(event: Event, roster: Roster, zone: str, placed: Bounds | None) -> dict[str, object]:
     answer = event.answer
-    shown = answer.rough if answer.anchored else answer.true_interval or answer.rough or event.estimate
+    shown = shown_bounds(event)
     proven = bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
                   and utc_is_known(shown.latest))
     if placed and shown:
-        shown, proven = placed, proven and placed.earliest <= shown.earliest and shown.latest <= placed.latest
+        at = sum(placed) // 2
+        proven = proven and reach(at, shown) // 2 <= reach(at, placed)
+        half_width = max(reach(at, placed), reach(at, shown) * proven)
+        shown = Bounds(at - half_width, at + half_width)
     return {"id": event.id, "device": event.issuer.device, "name": event.issuer_name,
             "utc": show_time(sum(shown) // 2, "UTC") if shown and proven else None,
             "time": shown and show_time(sum(shown) // 2, zone, proven),

@@ -21,4 +21,6 @@ A time never leaves its own interval. So a liar that nobody has caught moves no 
 
 It could have stayed the middle of the bounds on true time, with a width of its own. But that runs backward too, and a program that reads `utc` with `half_width_ns` would have got a tight wrong answer. It is now the row's time where that much is proven, and otherwise empty. The bounds keep their columns, and the hull of their offsets is stated once.
 
+The first rule was too strict, and two older tests showed it. While the mine is slewed to its feeds, a stamp's bounds on true time were 51 µs and its interval 9.6 ms, so the row lost a good time. Bounds that lie inside the interval now take its place. And in a part that a fall had cut off, `utc` went empty. A row is now widened to hold its bounds on true time if that at most doubles it.
+
 **Test.** `Timeline.NoTimeContradictsAProvenOrderAndEachHoldsItsOwnInterval`, and `inquiry/timeline_runs_backward.py`.

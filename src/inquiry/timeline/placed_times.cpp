@@ -90,6 +90,14 @@ std::optional<Interval<MeshTime>> range_of(const Timing& timing) {
   return timing.estimate ? timing.estimate : rough_interval(timing.answer);
 }
 
+/// Bounds on true time that are inside the row's range say more than it, as while the mine is slewed to them.
+Span tightest_within(Span range, const Timing& timing) {
+  const auto shown = shown_time(timing);
+  return shown && range.hull(shown->bounds) == range ? shown->bounds : range;
+}
+
+Nanos reach(Nanos from, Span span) { return std::max(from - span.earliest, span.latest - from); }
+
 }  // namespace
 
 void place_times(std::span<TimelineRow> rows, Edition edition) {
@@ -106,7 +114,7 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
   std::vector<Nanos> less_earliest;
   for (const TimelineRow& row : rows) {
     const Span range = in_nanos(range_of(row.event.timing).value_or(Interval<MeshTime>{}));
-    times.push_back(range.middle());
+    times.push_back(tightest_within(range, row.event.timing).middle());
     less_latest.push_back(-range.latest);
     less_earliest.push_back(-range.earliest);
   }
@@ -121,10 +129,11 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
     const auto shown = shown_time(rows[row].event.timing);
     if (!range || !shown) continue;
     const Nanos at = times[row];
-    const Nanos half_width = std::max(at - range->earliest.ns, range->latest.ns - at);
-    rows[row].time = {
-        at, half_width,
-        shown->utc && at - half_width <= shown->bounds.earliest && shown->bounds.latest <= at + half_width};
+    const Nanos own = reach(at, tightest_within(in_nanos(*range), rows[row].event.timing));
+    // It is worth a somewhat wider range to be UTC.
+    const Nanos to_utc = reach(at, shown->bounds);
+    const bool utc = shown->utc && to_utc / 2 <= own;
+    rows[row].time = {at, utc ? std::max(own, to_utc) : own, utc};
   }
 }
 

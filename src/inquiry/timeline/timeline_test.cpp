@@ -59,9 +59,9 @@ TEST(Timeline, NoTimeContradictsAProvenOrderAndEachHoldsItsOwnInterval) {
     for (const TimelineRow& row : rows) {
       const auto [at, half_width, utc] = row.time.value_or(PlacedTime{});
       const Interval<MeshTime> own = row.event.timing.answer.interval.value_or(Interval<MeshTime>{});
-      ASSERT_TRUE(own.contains({at}) && half_width == std::max(at - own.earliest.ns, own.latest.ns - at))
-          << seed;
-      moved += at != own.middle().ns ? 1U : 0U;
+      const Nanos reach = std::max(at - own.earliest.ns, own.latest.ns - at);
+      ASSERT_TRUE(own.contains({at}) && (utc ? half_width <= 2 * reach + 1 : half_width == reach)) << seed;
+      moved += at != own.middle().ns && !utc ? 1U : 0U;
       if (const auto& truth = row.event.timing.answer.true_interval) {
         const Interval<Nanos> offset = utc ? Interval<Nanos>{-half_width, half_width} : doubt.offset;
         ASSERT_TRUE(offset.contains(truth->earliest.ns - at) && offset.contains(truth->latest.ns - at))

@@ -40,7 +40,7 @@ def case(folder: Path) -> None:
         doubt = summary["utc_doubt"]
         for row in listed:
             half_width, off = int(row["half_width_ns"]), truth[row["id"]] - int(row["time_ns"])
-            require(half_width <= int(row["latest_ns"]) - int(row["earliest_ns"]), f"the width is another's: {row}")
+            require(half_width <= int(row["latest_ns"]) - int(row["earliest_ns"]) + 2, f"the width is another's: {row}")
             require(abs(off) <= half_width if row["utc"] else
                     not row["true_earliest_ns"] or int(doubt["least_ns"]) <= off <= int(doubt["most_ns"]),
                     f"true time is {off} ns from {row}, and the doubt is {doubt}")
