@@ -26,8 +26,8 @@ class Counters(Played):
                   devices=20, stamps_per_s=2)
         listed = self.assert_all_is_true()
         self.assertEqual({listed[each]["caution"] for each in self.made(60, 400)}, {""})
-        self.assertTrue(all(listed[each]["utc"] for each in self.made(20, 400)))
-        self.assert_estimated([name for name, row in listed.items() if not row["utc"]], listed)
+        self.assertTrue(all(listed[each]["true_earliest_ns"] for each in self.made(20, 400)))
+        self.assert_estimated([name for name, row in listed.items() if not row["true_earliest_ns"]], listed)
         self.assertEqual(said("reconcile", self.archive)["withheld"], 0)
 
     def test_the_end_of_a_lease_breaks_no_counter_so_a_split_is_bridged(self) -> None:

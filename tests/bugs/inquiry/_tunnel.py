@@ -21,5 +21,5 @@ def false_times(archive: Path, stamps: list[dict[str, str]]) -> list[dict[str, s
     """The rows of its timeline that claim a UTC which misses the true time of their stamp."""
     text("timeline", archive, "--csv", table := archive.with_suffix(".csv"))
     truth = {stamp["id"]: int(stamp["true_ns"]) for stamp in stamps}
-    return [row for row in rows(table) if row["utc"] and row["id"] in truth
+    return [row for row in rows(table) if row["true_earliest_ns"] and row["in_doubt"] == "0" and row["id"] in truth
             and not int(row["true_earliest_ns"]) <= truth[row["id"]] <= int(row["true_latest_ns"])]

@@ -13,4 +13,4 @@ def case(folder: Path) -> None:
     text("reconcile", archive)
     text("timeline", archive, "--csv", folder / "rows.csv")
     (row,) = rows(folder / "rows.csv")
-    require(row["utc"], f"it has no proven time: {row['caution']}")
+    require(row["true_earliest_ns"] and row["in_doubt"] == "0", f"it has no proven time: {row['caution']}")

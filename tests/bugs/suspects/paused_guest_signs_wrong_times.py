@@ -46,7 +46,8 @@ def case(folder: Path) -> None:
         mine.stop()
     command("collect", folder / "archive", *mine.devices, "--roster", mine.roster)
     wrong = {stamp["id"]: stamp for stamp in stamps if misses_by(stamp, "true_")}
-    proven = [row for row in timeline(folder / "archive") if row["id"] in wrong and row["utc"] and not row["caution"]]
+    proven = [row for row in timeline(folder / "archive")
+              if row["id"] in wrong and row["true_earliest_ns"] and not row["caution"]]
     say("audit:", [line for line in command("audit", folder / "archive").stdout.splitlines() if "SOUND" in line])
     if wrong:
         first, final = min(wrong.values(), key=lambda each: each["age"]), max(each["age"] for each in wrong.values())

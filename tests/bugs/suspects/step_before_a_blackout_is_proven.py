@@ -38,7 +38,7 @@ def case(folder: Path) -> None:
     row, = (row for row in timeline(archive) if row["id"] == alarm["id"])
     say(command("verify", alarm["id"], "--archive", archive).stdout)
     say(order := command("compare", shot.id, alarm["id"], "--archive", archive).stdout)
-    require(not (misses_by(alarm, "true_") and row["utc"] and not row["caution"]),
+    require(not (misses_by(alarm, "true_") and row["true_earliest_ns"] and not row["caution"]),
             f"a stamp of +-{int(row['half_width_ns'] or 0) // 1000} us has a proven UTC that is at least "
             f"{misses_by(alarm, 'true_') * 1000:.0f} ms out, with no caution. Of the shot, which came first, "
             "`compare` says " + str([line for line in order.splitlines() if line.startswith("Order")]))
