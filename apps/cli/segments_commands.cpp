@@ -4,7 +4,9 @@
 #include "common/base/error.h"
 #include "common/utc/utc.h"
 #include "exhibits.h"
+#include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"
+#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -62,12 +64,42 @@ int show(const Arguments& arguments, const char* label, const Retired& done) {
   return kYes;
 }
 
-int retire_segments(const Arguments& arguments) {
-  const fs::path folder = fs::weakly_canonical(fs::absolute(arguments.text("FOLDER")));
+fs::path folder_to_write(const Arguments& arguments) {
+  fs::path folder = fs::weakly_canonical(fs::absolute(arguments.text("FOLDER")));
   if (Archive::owns(folder))
     throw BadInput(fmt::format("cannot write {}: it is part of an archive", folder.string()));
+  return folder;
+}
+
+int retire_segments(const Arguments& arguments) {
+  const fs::path folder = folder_to_write(arguments);
   const Archive archive = open_archive(arguments, "ARCHIVE");
   return show(arguments, "Retired", retire_to(archive, days_to_keep(arguments), folder));
+}
+
+int confirm_folder(const Arguments& arguments) {
+  const fs::path folder = folder_to_write(arguments);
+  const bool is_archive = Archive::exists(folder);
+  archive::confirm(folder, is_archive ? folder / kSegmentsFolder : folder);
+  if (arguments.json()) {
+    print(Json::object().set("confirmed", is_archive ? "archive" : "shelf"));
+  } else {
+    print_line(fmt::format("Records may now be given up to this {}", is_archive ? "archive" : "shelf"));
+  }
+  return kYes;
+}
+
+int declare_lost(const Arguments& arguments) {
+  Archive archive = open_archive(arguments, "ARCHIVE");
+  archive.save_own_files(archive.roster());
+  const std::vector<DeviceId> gateways = parse_devices(arguments.text("GATEWAYS"), *archive.roster());
+  for (const DeviceId gateway : gateways) abandon_gateway(archive, gateway);
+  if (arguments.json()) {
+    print(Json::object().set("lost", gateways.size()));
+  } else {
+    print_line("Whatever was archived there after its service is no longer awaited");
+  }
+  return kYes;
 }
 
 int attach_segments(const Arguments& arguments) {
@@ -97,6 +129,15 @@ void add_segments_commands(Commands& commands) {
                    {"FOLDER", Parameter::required, "Where to put them"},
                    {"--keep-days", Parameter::required, "Keep those that were closed in this many days"}}),
        retire_segments});
+  commands.push_back(
+      {"segments confirm",
+       "Say that an archive or a shelf is on the disk that is meant, so that records may be given up to it",
+       {{"FOLDER", Parameter::required, "An archive's folder, or a shelf"}},
+       confirm_folder});
+  commands.push_back(
+      {"segments lost", "Say that a former gateway's own archive will never be read",
+       with_trust({folder, {"GATEWAYS", Parameter::required, "Names or numbers, with commas between"}}),
+       declare_lost});
   commands.push_back(
       {"segments attach", "Copy retired segments back",
        with_trust({folder,

@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "host/os/medium.h"
+
 namespace meshtime {
 namespace {
 
@@ -40,6 +42,11 @@ std::string setter_of_chips(const fs::path& root) {
 // Other init systems mostly do, in scripts of any name, and a container cannot see its host's.
 bool may_set_chips_at_shutdown(const fs::path& root) {
   return !has_systemd(root) || !setter_of_chips(root).empty();
+}
+
+std::vector<std::string> check_folder(const fs::path& folder) {
+  if (!is_in_memory(folder)) return {};
+  return {folder.string() + " is kept in memory, so a reboot loses its records. Only a trial allows that"};
 }
 
 std::vector<std::string> check_host(const MineRules& rules, const fs::path& root) {
