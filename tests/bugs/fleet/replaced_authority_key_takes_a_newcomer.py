@@ -27,7 +27,7 @@ def case(folder: Path) -> None:
 
     key = new_unit(mine, 5)
     if not CONTROL:
-        change(mine, 6, "enrol", new_unit(mine, 6), "--name", "bench", "--role", "gateway", authority=lost)
+        change(mine, 6, "enrol", new_unit(mine, 6, lost), "--name", "bench", "--role", "gateway", authority=lost)
         change(mine, 6, "admit", key, "--name", "taken", authority=lost)
     time.sleep(20)
     say(at(mine, 5, "join", "--timeout-s", 1).stdout)
