@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from rig import Mine, eventually
-from rig.fleet import CONTROL, at, change, goes, new_unit, say, spread
+from rig.fleet import CONTROL, at, change, goes, kinds, new_unit, say, spread, view
 
 
 def case(folder: Path) -> None:
@@ -32,8 +32,15 @@ def case(folder: Path) -> None:
     time.sleep(20)
     say(at(mine, 5, "join", "--timeout-s", 1).stdout)
     change(mine, 0, "admit", key, "--name", "gas-7")
+
+    def is_in_the_mine() -> bool:
+        shown = [each["status"] for each in view(mine, 0)["devices"] if each["name"] == "gas-7"]
+        held = mine.devices[5] / "roster"
+        return shown == ["synchronized"] and held.exists() and held.read_bytes() == mine.roster.read_bytes()
+
     try:
-        eventually(120, lambda: goes(mine, 0, "gas-7"),
+        # While the old history is in earshot, the gateway knows of a fork, and rightly gives nobody a GO.
+        eventually(120, lambda: is_in_the_mine() and (goes(mine, 0, "gas-7") or "forked_roster" in kinds(mine, 0)),
                    "the unit took the replaced key's roster, and cannot join the mine")
     finally:
-        say(at(mine, 5, "roster", "install", mine.roster).stderr)
+        say(view(mine, 0, "gas-7"), at(mine, 5, "roster", "install", mine.roster).stderr)
