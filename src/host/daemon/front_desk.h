@@ -10,6 +10,7 @@
 #include "host/daemon/neighbour_watch.h"
 #include "host/daemon/past_readings.h"
 #include "host/daemon/platform.h"
+#include "host/daemon/spot_check_desk.h"
 
 namespace meshtime {
 
@@ -29,6 +30,7 @@ class FrontDesk {
   void list_newcomers();
   /// See `AlarmDesk::run`.
   void post_alarms() { alarms_.run(); }
+  void check_hearsay() { spot_checks_.run(device_, platform_.now()); }
   /// Call on each of the device's timers.
   void keep_reading(Counter now);
   /// The same.
@@ -84,6 +86,7 @@ class FrontDesk {
   ClientServer clients_;
   LogDesk logs_;
   AlarmDesk alarms_;
+  SpotCheckDesk spot_checks_;
   NeighbourWatch neighbours_;
   JoinList newcomers_;
   std::unordered_map<std::uint64_t, Pending> pending_;

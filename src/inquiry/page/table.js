@@ -11,8 +11,8 @@ for (const group of allRows.map((row) => row.cell('group'))) {
 function markOverlaps() {
   const printed = allRows.flatMap((row) => {
     if (!row.shown || row.doubt) return [];
-    const rounding = BigInt(2000 + Math.ceil(row.halfWidth / 100));
-    return [{row, from: row.shown.from - rounding, to: row.shown.from + BigInt(row.shown.width) + rounding}];
+    const reach = BigInt(row.halfWidth + 2000 + Math.ceil(row.halfWidth / 100));
+    return [{row, from: row.at - reach, to: row.at + reach}];
   });
   printed.sort((a, b) => Number(a.from - b.from));
   let longest = printed[0];
@@ -28,8 +28,7 @@ function markOverlaps() {
  * @param {Span} span
  */
 function rangeWords(row, span) {
-  const middle = (/** @type {Span} */ each) => each.from + BigInt(Math.floor(each.width / 2));
-  const nanos = BigInt(row.time.slice(20, 29)) + middle(span) - middle(row.shown ?? span);
+  const nanos = BigInt(row.time.slice(20, 29)) + span.from + BigInt(Math.floor(span.width / 2)) - row.at;
   const fraction = (nanos % 1000000000n + 1000000000n) % 1000000000n;
   const seconds = Number((nanos - fraction) / 1000000000n);
   const whole = seconds ?
@@ -54,10 +53,9 @@ function timeCell(row) {
     [mine, 'mine clock'], [truth, 'true time'],
     [ofGroup, `group ${groupNumbers.get(row.cell('group'))}'s clock`]
   ]);
-  const utc = /(Z|[+-]\d\d:\d\d)$/.test(row.time);
-  const scale = row.doubt ? 'as claimed' : utc ? data.zone : `${clocks.get(row.shown)}, not UTC`;
+  const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : `${clocks.get(row.shown)}, not UTC`;
   const date = `${row.time.slice(0, 10)}, ${scale}${row.era ? `, era ${row.era}` : ''}`;
-  const [time, within] = rangeWords(row, row.shown);
+  const [time, within] = rangeWords(row, {from: row.at - BigInt(row.halfWidth), width: 2 * row.halfWidth});
   const others = [...clocks].flatMap(
       ([span, clock]) =>
           row.overlaps && span && (span.from !== row.shown?.from || span.width !== row.shown.width) ?
@@ -68,10 +66,25 @@ function timeCell(row) {
       element('small', '', date + (row.cell('reconciled') === '1' ? ', narrowed later' : '')), ...others);
 }
 
+/**
+ * Turns the escapes of UTF-8 back into their characters, if all of it is UTF-8 and they are safe to show.
+ * @param {string} escaped
+ */
+function readable(escaped) {
+  try {
+    return escaped.replace(/(\\x[89a-f][0-9a-f])+/g, (run) => {
+      const text = decodeURIComponent(run.replace(/\\x/g, '%'));
+      return /[\p{C}\p{Zl}\p{Zp}]/u.test(text) ? run : text;
+    });
+  } catch {
+    return escaped;
+  }
+}
+
 /** @param {Row} row */
 function cargo(row) {
   const lines = row.cell('urgent') === '1' ? ['Urgent'] : [];
-  if (row.cell('data_text')) lines.push(`Data: ${row.cell('data_text')}`);
+  if (row.cell('data_text')) lines.push(`Data: ${readable(row.cell('data_text'))}`);
   return lines.map((line) => element('small', '', line));
 }
 
@@ -91,7 +104,7 @@ function drawRow(row, axis) {
           element('small', isWeaklyWitnessed(row) ? 'weak' : '', witnessWords(row))),
       element('td', 'device', row.name, element('small', '', row.cell('place')), ...group),
       element(
-          'td', 'order', orderWords(row), element('small', '', gapWords(row)),
+          'td', 'order', `${orderWords(row)} ${belowWords(row)}`.trim(), element('small', '', gapWords(row)),
           element('small', '', trustWords(row))),
       element('td', 'chart', axis?.draw(row) ?? ''));
   line.id = `row${row.number}`;
