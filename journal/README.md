@@ -122,6 +122,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [One arrival for each item](archive/one-arrival-each.md) | Each item keeps one place in the order of arrival through losses and merges, so cursors neither skip nor repeat. | Stands. |
 | [One judgement of a stamp](archive/judging-a-stamp.md) | The audit's pass over a log is the one judge of a stamp, and no command orders one that is in doubt. | Partly replaced: [a lone accuser](archive/surveyed-neighbourhoods.md) may give only a caution, and lateness has one [from 20 s](archive/whose-word-an-order-is.md). |
 | [One proof for every deletion](archive/one-proof.md) | One function proves a copy, by syncing it and reading it from the disk, before any command gives another up. | Stands. |
+| [One time for each row of a timeline](archive/one-time-for-each-row.md) | A row now prints its mesh time with that time's own width, moved only as far as a proven order needs. With feeds lost, 14% of the rows that were proven later than the one above showed an earlier time. Now none does. | Stands. |
 | [Ordering the tries of an event](archive/ordering-tries.md) | An event's tries are ordered only where that is proven, and an excerpt carries what the judgement read. | Stands. |
 | [Proving that an excerpt is whole](archive/proving-an-excerpt-whole.md) | Each device's hash tree carries the hull of its times, which proves that nothing in a span was left out. | Stands. |
 | [Revocation goes by covers](archive/revocation-by-covers.md) | The authority signs which entries of a revoked device it still trusts, and no clock decides. | Stands. |

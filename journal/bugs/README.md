@@ -156,6 +156,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A twin's flag put a sound device in doubt](operating/a-twins-flag-doubted-a-sound-device.md)
 - [A vehicle was called dead for driving on](operating/a-vehicle-was-dead-for-driving-on.md)
 - [A voter that was replaced away from the mine was forgotten](operating/a-voter-replaced-away-was-forgotten.md)
+- [Alarms that nobody saw](operating/alarms-that-nobody-saw.md)
 - [Alarms under a roster that the gateway lacked lost their name, or never showed](operating/the-board-forgot-what-a-roster-told-it.md)
 - [Alarms were aged by the host's clock](operating/alarms-were-aged-by-the-hosts-clock.md)
 - [Alarms were out of sight, or marked as seen unread](operating/alarms-out-of-sight.md)
@@ -171,9 +172,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Collecting a backup did not mend an archive](operating/backup-did-not-mend.md)
 - [Drafts outlasted a cut](operating/drafts-outlasted-a-cut.md)
 - [Gateways with failed archives missed alarms](operating/failed-archives-missed-alarms.md)
-- [H317: A replaced authority key can take a newcomer](operating/h317-replaced-authority-takes-a-newcomer.md)
+- [H317: A replaced authority key could take a newcomer](operating/h317-replaced-authority-takes-a-newcomer.md)
 - [H449: A new mirror takes the mine of whoever answers](operating/h449-new-mirror-takes-any-mine.md)
-- [H450: A copy of the authority's key can replace the spare](operating/h450-thief-replaces-the-spare.md)
+- [H450: A copy of the authority's key could replace the spare](operating/h450-thief-replaces-the-spare.md)
 - [In a crowd, a dead device was only late](operating/dead-in-a-crowd-was-late.md)
 - [Naming two zones narrowed a GO to neither](operating/two-zones-narrowed-a-go.md)
 - [O1: GO for a blast that must not be](operating/o1-false-go.md)
@@ -226,6 +227,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [O540: A lying gateway showed the dead as well](operating/o540-a-gateway-showed-the-dead-as-well.md)
 - [O740: After a reseat, a new gateway got no alarm from beyond a fall](operating/o740-new-key-after-a-reseat.md)
 - [O741: A failed gateway with no cable was passed by](operating/o741-failed-archive-of-three.md)
+- [O901: A vehicle that a neighbour still heard was called dead](operating/o901-a-vehicle-was-called-dead.md)
 - [O991: a shared backup cannot mend a list of sources](operating/o991-shared-backup-cannot-mend-sources.md)
 - [One damaged file kept later ones from being attached](operating/damaged-file-stopped-attaching.md)
 - [One gateway had a sound device flagged in others' names](operating/hearsay-replaced-own-reports.md)
@@ -611,10 +613,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [T441: A counter steps just before a blackout](time/t441-step-before-a-blackout.md)
 - [T443: A chip that steps in a blackout](time/t443-coarse-trim.md)
 - [T453: Chips that a shutdown sets shift the time](time/t453-chips-set-at-shutdown.md)
-- [T963, V965, T966 and S967: faults that nothing in reach can see](time/limits-that-nothing-in-reach-can-see.md)
+- [T963: An era from a fast laptop reached a stopped device](time/t963-an-era-from-a-fast-laptop.md)
 - [Time goes back beyond the neighbours of a sound disk](time/far-disk-keeps-no-time.md)
 - [Time is given before it is saved](time/time-is-given-before-it-is-saved.md)
 - [V433: A paused guest signs wrong times until it hears of the pause](time/v433-paused-guest.md)
+- [V965, T966 and S967: faults that nothing in reach can see](time/limits-that-nothing-in-reach-can-see.md)
 - [Voters with full disks return to their old seats](time/unseated-voters-vote-again.md)
 - [Withholding an unsaved time broke an assurance](time/unsaved-time-broke-an-assurance.md)
 
