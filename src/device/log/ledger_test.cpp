@@ -103,6 +103,25 @@ TEST(OldWord, OfTheArchivesErasesNothingAfterAPause) {
   }
 }
 
+TEST(Space, AVehiclesIndexDoesNotGrowWithItsJourneys) {
+  constexpr DeviceId kVehicle = 12;
+  LogMesh mesh(13, 1, {0, 1}, kMaxDevices, {kVehicle});
+  DeviceId place = 0;
+  mesh.is_parted = [&](DeviceId a, DeviceId b) { return std::max(a, b) == kVehicle && std::min(a, b) / 4 != place; };
+  const auto row_after_journeys = [&](int journeys) {
+    for (int stop = 0; stop < 3 * journeys; ++stop, place = (place + 1) % 3) {
+      mesh.run(30 * kSecond);
+      mesh.stamp_many(kVehicle, 2);
+    }
+    mesh.run(LogMesh::kUntilAllIsWritten);
+    const LogMesh::Node& vehicle = mesh.nodes[kVehicle];
+    return vehicle.disk.rows.at(memory_key(log_key(Table::index, {kVehicle, vehicle.boot}))).size();
+  };
+  const std::size_t early = row_after_journeys(2);
+  // The two holders in reach list what they have.
+  EXPECT_LT(row_after_journeys(30), early + 2 * 30 * 3);
+}
+
 TEST(Space, AHolderThatIsFullStillTakesAnAlarm) {
   LogMesh mesh(3);
   mesh.nodes[1].limits.bytes_per_issuer = 400'000;

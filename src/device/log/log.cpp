@@ -55,7 +55,7 @@ struct Log::Parts {
     Health health = owner.health();
     const UplinkReport uplink = uplink_report();
     health.backlog = uplink.backlog;
-    health.exposed_for = books.ledger.exposure(context.now).oldest;
+    health.exposed_for = books.ledger.exposure_to_report().oldest;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
     health.overloaded = books.issuer.is_refusing();

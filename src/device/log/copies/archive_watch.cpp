@@ -50,8 +50,11 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
   Heard& heard = found->second;
   // An archive that has failed is as good as silent.
   if (first || advert.archive_failed()) return first && !is_familiar;
-  if (heard.edition == advert.edition || heard.paid_at - context_.now > (kReviewsAtOnce - 1) * kNoHurry)
+  if (heard.edition == advert.edition) return false;
+  if (heard.paid_at - context_.now > (kReviewsAtOnce - 1) * kNoHurry) {
+    rationed_until_ = heard.paid_at - (kReviewsAtOnce - 1) * kNoHurry + kHealthPeriod;
     return false;
+  }
   heard.edition = advert.edition;
   heard.paid_at = std::max(heard.paid_at, context_.now) + kNoHurry;
   return true;
@@ -63,6 +66,7 @@ void ArchiveWatch::review_lapsed() {
   // Crowded air loses rounds, and a question from every device would lose more.
   if (archives_.first() == nullptr || archives_.is_crowded()) return;
   for (const auto& [log, state] : store_.logs()) {
+    if (context_.now < rationed_until_ && log.boot != context_.boot()) continue;
     const Duty duty = ledger_.duty_to(log);
     if (duty == Duty::holder || (duty == Duty::heir && state.entrusted.empty()) || !ledger_.has_lapsed(log))
       continue;

@@ -35,18 +35,21 @@ bool Ledger::note_round(const net::Advert& advert, Nanos date) {
   const auto is_its = [&](const Copy& copy) {
     return is_archive(copy) && gateway_of(copy) == advert.gateway;
   };
-  const bool was_struck_out =
-      std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began}).is_struck_out;
+  if (context_.now - std::exchange(round_at_, context_.now) > kWordLasts) heard_again_at_ = context_.now;
+  const Gateway last = std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began, advert.edition});
   const auto renewed = [&](const Copy& copy) {
-    if (is_its(copy)) return failed ? kLongAgo : std::max(copy.said, began);
-    return is_archive(copy) && copy.edition == advert.edition ? std::max(copy.said, began - kCableLag)
-                                                              : copy.said;
+    if (!is_archive(copy) || (failed && is_its(copy))) return kLongAgo;
+    if (copy.edition == advert.edition) return std::max(copy.said, began - (is_its(copy) ? 0 : kCableLag));
+    // It is no longer fresh, and lapses unless the archive says it again.
+    const bool is_overtaken = last.edition && last.edition != advert.edition && copy.said < began &&
+                              (is_its(copy) || copy.edition == last.edition);
+    return is_overtaken ? std::min(copy.said, context_.now - kArchiveWordIsFresh - 2 * kSecond) : copy.said;
   };
   for (const auto& [log, state] : store_.logs()) {
     store_.date_copies(log, renewed);
     if (failed) strike_out(log, is_its);
   }
-  return was_struck_out && !failed;
+  return last.is_struck_out && !failed;
 }
 
 bool Ledger::has_lapsed(const Copy& copy, const LogState& state) const {
@@ -59,12 +62,13 @@ bool Ledger::has_lapsed(const LogId& log) const {
 }
 
 void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
-  const auto is_silent = [&](const Copy& copy) {
-    return is_archive(copy) && find_copy(answers, copy) == nullptr &&
-           context_.now - gateways_[gateway_of(copy)].heard > net::Routes::kOverdueAfter;
-  };
+  const auto is_silent = [&](const Copy& copy) { return is_archive(copy) && find_copy(answers, copy) == nullptr; };
   strike_out(log, [&](const Copy& copy) { return is_silent(copy) && has_lapsed(copy, store_.state(log)); });
-  store_.date_copies(log, [&](const Copy& copy) { return is_silent(copy) ? kLongAgo : copy.said; });
+  store_.date_copies(log, [&](const Copy& copy) {
+    return is_silent(copy) && context_.now - gateways_[gateway_of(copy)].heard > net::Routes::kOverdueAfter
+               ? kLongAgo
+               : copy.said;
+  });
 }
 
 void Ledger::strike_out(const LogId& log, const std::function<bool(const Copy&)>& is_refuted) {
@@ -127,12 +131,17 @@ Assessment Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
   return need;
 }
 
-Ledger::Exposure Ledger::exposure(Uptime now) const {
+Ledger::Exposure Ledger::exposure_to_report() const {
+  const bool is_first = context_.now - heard_again_at_ < kHealthPeriod * 3 / 4;
+  return exposure(context_.now, is_first ? &Assessment::unproven : &Assessment::exposed);
+}
+
+Ledger::Exposure Ledger::exposure(Uptime now, RangeSet Assessment::*which) const {
   Exposure all;
   for (const auto& [log, state] : store_.logs()) {
     const Duty duty = duty_to(log);
     if (log.stream != Stream::stamps || duty == Duty::holder) continue;
-    const RangeSet places = assess(log, duty, now).exposed;
+    const RangeSet places = assess(log, duty, now).*which;
     if (places.empty()) continue;
     all.entries += places.count();
     // An heir cannot tell how long an entry was exposed before its issuer was lost.

@@ -46,12 +46,12 @@ class Ledger {
         places_(places),
         events_(std::move(events)) {}
 
-  /// A round renews its gateway's statements, and all that were made on its cable in the same edition. One
-  /// that tells of a failed archive refutes them. True if that archive has been struck out, and is back.
-  /// Relays may hold a round back, so it is dated against this device's `date`.
+  /// A round renews all that was said on its gateway's cable in the same edition. A new edition puts the last
+  /// in doubt, and a failed archive is refuted. True if that archive has been struck out, and is back. Relays may
+  /// hold a round back, so it is dated against this device's `date`.
   bool note_round(const net::Advert& advert, Nanos date);
-  /// The archives in reach have been asked about a log, and these have answered. The word of any other
-  /// lapses, unless its rounds are heard. One that had lapsed already is struck out.
+  /// The archives in reach have been asked about a log, and these have answered. Any other is struck out if its
+  /// word has lapsed. Otherwise that lapses now, unless its rounds are heard.
   void note_inventory(const LogId& log, std::span<const Copy> answers);
   Audit& audit_of(DeviceId far_holder) { return audits_[far_holder]; }
   void end_audit(DeviceId far_holder) { audits_.erase(far_holder); }
@@ -66,7 +66,10 @@ class Ledger {
 
   [[nodiscard]] Duty duty_to(const LogId& log) const;
   [[nodiscard]] Assessment assess(const LogId& log) const { return assess(log, duty_to(log), context_.now); }
-  [[nodiscard]] Exposure exposure(Uptime now) const;
+  [[nodiscard]] Exposure exposure(Uptime now) const { return exposure(now, &Assessment::exposed); }
+  /// For a gateway. The first report after a silence goes before the archives can have been asked, so it takes
+  /// their old words.
+  [[nodiscard]] Exposure exposure_to_report() const;
   /// Nothing says how old an entry of another start is, so it is taken to be overdue.
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
   /// Whether an entry on this disk rests on an archive's word that has lapsed.
@@ -82,6 +85,7 @@ class Ledger {
  private:
   struct Gateway {
     Uptime heard = kLongAgo;  ///< Its last round, unless that told of a failure.
+    std::optional<std::uint16_t> edition;
     bool is_struck_out = false;
   };
   struct Absence {
@@ -91,6 +95,7 @@ class Ledger {
   };
 
   [[nodiscard]] Assessment assess(const LogId& log, Duty duty, Uptime now) const;
+  [[nodiscard]] Exposure exposure(Uptime now, RangeSet Assessment::*which) const;
   [[nodiscard]] Spread spread(const LogId& log) const;
   [[nodiscard]] bool is_in_doubt(DeviceId far_holder) const;
   [[nodiscard]] bool has_lapsed(const Copy& copy, const LogState& state) const;
@@ -112,6 +117,8 @@ class Ledger {
   const FarPlaces& places_;
   Events events_;
   std::map<DeviceId, Gateway> gateways_;
+  Uptime round_at_ = kLongAgo;
+  Uptime heard_again_at_ = kLongAgo;  ///< The first round after a silence.
   std::map<DeviceId, Audit> audits_;
   std::map<DeviceId, Absence> absent_;
   std::set<DeviceId> diskless_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/health/health.h"
+
 namespace meshtime {
 namespace {
 
@@ -18,6 +20,12 @@ void LeftBehind::run() {
     fixed += peer.vehicle ? 0 : 1;
     const auto holds = [&](const auto& log) { return log.second.copy_at(peer.device, Copy::Kind::near); };
     if (met_.size() < kMaxMet && std::ranges::any_of(store_.own_logs(), holds)) met_.insert(peer.device);
+  }
+  if (context_.now >= trim_at_) {
+    trim_at_ = context_.now + kClearWithin;
+    // Each visit adds a range for each holder, and the whole list is written with each entry.
+    for (const auto& [log, state] : store_.own_logs())
+      store_.forget_holders(log, safely_archived(state.copies, context_.now - kClearWithin));
   }
   if (context_.now < review_at_ || fixed < kWantedReceipts) return;
   review();

@@ -27,6 +27,7 @@ class LeftBehind {
   std::set<DeviceId> met_;  ///< The holders that have been in reach since the last review.
   Uptime look_at_;
   Uptime review_at_;
+  Uptime trim_at_;
   Place cursor_;
 };
 

@@ -14,6 +14,7 @@ constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLookForAWayEvery = 3 * kSecond;
 /// Neighbours repeat their adverts for a device that has started.
 constexpr Nanos kGatewaysAreHeardIn = 12 * kSecond;
+constexpr Nanos kBacklogIsRemembered = 10 * kSecond;
 constexpr Nanos kLongestRest = 600 * kSecond;
 /// A liar can make up any number of logs, so a turn looks at only this many of one issuer's.
 constexpr std::ptrdiff_t kLogsOfAnIssuerPerTurn = 16;
@@ -234,8 +235,11 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
     return unshown | (!twice.empty() && archives_.lacking(state, twice).empty() ? places - twice : places);
   }
   // An heir first learns whether the archives have its entries, as they mostly do.
-  if (!upload)
-    return own || !around.gateway_flows || watch_.takes_at(log, false).is_set() ? places : RangeSet();
+  if (!upload) {
+    if (!own && around.gateway_flows && !watch_.takes_at(log, false).is_set()) return {};
+    // An archive that is struck out leaves a whole history to be copied.
+    return rule.priority == Priority::bulk ? first_in_line(places, store_.state(log).end) : places;
+  }
   // No answer of an archive's could make this start's exposed entries less pressing.
   const Deadline from =
       watch_.takes_at(log, rule.priority < (is_current(log) ? Priority::bulk : Priority::exposed));
@@ -265,6 +269,8 @@ RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gatheri
 std::size_t Mover::allowed(Deadline opens_at, Way way, Priority priority) {
   const net::Allowance allowance = opens_at.due(context_.now) ? replicator_.allowance({.rule = way}, priority)
                                                               : net::Allowance{0, opens_at};
+  if (allowance.bytes == 0 && priority == Priority::exposed && replicator_.is_crowded())
+    context_.backlogged_until = context_.now + kBacklogIsRemembered;
   // The request that it waits for may be another's, whose end it is not told of.
   if (allowance.bytes == 0)
     look_at_.no_later_than(allowance.ask_again.when().value_or(context_.now + kSecond));

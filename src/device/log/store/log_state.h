@@ -19,8 +19,8 @@ struct Copy {
   net::Path way;  ///< To a far holder, which is its last device; or the gateway that has a collector's key.
   std::size_t short_by = 0;  ///< How much further that way should have led.
   RangeSet shown;            ///< The `spared` places for which this disk has that holder's receipt.
-  // These two are kept for archives, and are not saved. So after a start, each word dates from then.
-  Uptime said;                           ///< When it last vouched for this, or a gateway did on its behalf.
+  // These two are kept for archives, and are not saved. So after a start, each word has lapsed.
+  Uptime said = kLongAgo;                           ///< When it last vouched for this, or a gateway did on its behalf.
   std::optional<std::uint16_t> edition;  ///< Of the gateway through which it spoke.
 
   /// Gateways may share a collector's key, and each speaks of its own archive.

@@ -682,6 +682,21 @@ void LogStore::doubt_copies(const LogId& log, const RangeSet& places) {
   events_.on_copy_lost();
 }
 
+void LogStore::forget_holders(const LogId& log, const RangeSet& places) {
+  const auto has_some = [&](const Copy& copy) {
+    return copy.kind == Copy::Kind::near && context_.peer(copy.device) == nullptr && !(copy.held & places).empty();
+  };
+  if (std::ranges::none_of(state(log).copies, has_some)) return;
+  update(log, [&](LogState& changed) {
+    for (Copy& copy : changed.copies) {
+      if (!has_some(copy)) continue;
+      copy.held = copy.held - places;
+      copy.shown = copy.shown & copy.held;
+    }
+    std::erase_if(changed.copies, [](const Copy& copy) { return copy.held.empty(); });
+  });
+}
+
 void LogStore::owe_archives(const LogId& log, const RangeSet& places) {
   update(log, [&](LogState& changed) {
     changed.bettered = changed.bettered | places;
