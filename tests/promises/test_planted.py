@@ -211,7 +211,7 @@ class Planted(unittest.TestCase):
         self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
         self.expect("in_one_archive", "not_made_up")
 
-    def test_no_archive_stands_for_a_copy_that_a_vehicle_has_left_behind(self) -> None:
+    def test_only_two_gateways_stand_for_a_copy_that_a_vehicle_has_left_behind(self) -> None:
         stock = Stock(END, {0: {"a", "b"}, 1: {"a", "b"}, 2: {"b"}}, {"gateway0": {"a", "b"}})
         self.seen.stocks, self.seen.signers = [stock], {"a": {1, 2}}
         self.seen.destroyed = [Held(200 * SECOND, 2, {"a"})]
@@ -219,6 +219,10 @@ class Planted(unittest.TestCase):
         self.event.device, self.seen.plan.vehicles = self.seen.plan.size, 1
         self.seen.sightings = [Sighting(310 * SECOND, self.event.device, 3 + self.seen.plan.reach)]
         self.expect("not_made_up")
+        self.seen.plan.sleeping, self.seen.plan.gateways = True, [0]
+        self.expect("not_made_up")
+        self.seen.plan.gateways = [0, 5]
+        self.expect()
 
     def test_relief_that_loses_a_record(self) -> None:
         self.seen.at_gateways = [Held(200 * SECOND, SURFACE, {"a", "b"})]
