@@ -33,6 +33,12 @@ bool has_a_gateway(const Roster& roster) {
   return false;
 }
 
+/// What an earlier visit freed, and holders that missed it still have. They erase only on a present word.
+RangeSet left_with_holders(const LogState& state) {
+  return state.collected & state.erased &
+         (held_once(state.copies, Copy::Kind::near) | held_once(state.copies, Copy::Kind::far));
+}
+
 /// Whether the device could take as much again as it has, once it is rid of what it has `delivered`.
 bool has_room(const std::map<LogId, LogState>& index, const archive::Places& held, archive::Places& delivered,
               const std::filesystem::path& folder) {
@@ -111,14 +117,18 @@ std::vector<Row> LiveSource::read(const KeyRange& range, std::vector<Bytes>& /*d
 
 Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive, bool unsent_too) {
   std::map<LogId, LogState> index;
-  if (has_a_gateway(*archive.roster())) {
-    scan_if_served(Table::index, [&](const LogId& log, const Row& row) {
-      if (auto state = decode_log_state(row.value)) index[log] = std::move(*state);
-    });
+  archive::Places offered;
+  scan_if_served(Table::index, [&](const LogId& log, const Row& row) {
+    if (auto state = decode_log_state(row.value)) index[log] = std::move(*state);
+  });
+  for (const auto& [log, state] : index) {
+    if (const RangeSet places = left_with_holders(state); !places.empty()) offered[log] = places;
   }
+  if (!has_a_gateway(*archive.roster())) index.clear();
   archive::Places taken;
   for (const LogSpan& span : spans) taken[span.log].add({span.first, span.end});
-  const archive::Places proven = archive::proven_among(archive.upkeep(), taken);
+  for (const auto& [log, places] : taken) offered[log] = offered[log] | places;
+  const archive::Places proven = archive::proven_among(archive.upkeep(), offered);
   std::map<LogId, RangeSet> delivered;
   for (const auto& [log, state] : index)
     delivered[log] = (state.archived() - state.urgent) | state.collected | state.erased;

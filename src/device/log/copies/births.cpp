@@ -25,4 +25,9 @@ Uptime Births::of(Seq seq, Uptime now) const {
   return seq < end_ ? (std::ranges::upper_bound(marks_, seq, {}, &Mark::first) - 1)->at : now;
 }
 
+Seq Births::first_since(Uptime then) const {
+  const auto mark = std::ranges::lower_bound(marks_, then, {}, &Mark::at);
+  return mark == marks_.end() ? end_ : mark->first;
+}
+
 }  // namespace meshtime

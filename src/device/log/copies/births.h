@@ -17,6 +17,8 @@ class Births {
   void note(Seq end, Uptime now);
   /// Never later than the truth. One that has not been noted is taken to be from `now`.
   [[nodiscard]] Uptime of(Seq seq, Uptime now) const;
+  /// The first place that is known to be no older, or else the end.
+  [[nodiscard]] Seq first_since(Uptime then) const;
 
  private:
   struct Mark {

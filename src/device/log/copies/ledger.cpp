@@ -62,7 +62,9 @@ bool Ledger::has_lapsed(const LogId& log) const {
 }
 
 void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
-  const auto is_silent = [&](const Copy& copy) { return is_archive(copy) && find_copy(answers, copy) == nullptr; };
+  const auto is_silent = [&](const Copy& copy) {
+    return is_archive(copy) && find_copy(answers, copy) == nullptr;
+  };
   strike_out(log, [&](const Copy& copy) { return is_silent(copy) && has_lapsed(copy, store_.state(log)); });
   store_.date_copies(log, [&](const Copy& copy) {
     return is_silent(copy) && context_.now - gateways_[gateway_of(copy)].heard > net::Routes::kOverdueAfter
@@ -89,6 +91,10 @@ void Ledger::note_entries(const LogId& log) {
 Uptime Ledger::birth_of(const LogId& log, Seq seq) const {
   if (is_current(log)) return births_[static_cast<std::size_t>(log.stream)].of(seq, context_.now);
   return duty_to(log) == Duty::heir ? absent_.at(log.device).since : started_ - kClearWithin;
+}
+
+Seq Ledger::first_since(const LogId& log, Uptime then) const {
+  return births_[static_cast<std::size_t>(log.stream)].first_since(then);
 }
 
 Duty Ledger::duty_to(const LogId& log) const {

@@ -237,8 +237,10 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   // An heir first learns whether the archives have its entries, as they mostly do.
   if (!upload) {
     if (!own && around.gateway_flows && !watch_.takes_at(log, false).is_set()) return {};
-    // An archive that is struck out leaves a whole history to be copied.
-    return rule.priority == Priority::bulk ? first_in_line(places, store_.state(log).end) : places;
+    if (!is_current(log) || places.empty()) return places;
+    // An archive that is struck out leaves a whole history to be copied, which must not hold up new entries.
+    const RangeSet recent = places - RangeSet(0, ledger_.first_since(log, context_.now - 2 * kClearWithin));
+    return recent.empty() || rule.priority < Priority::bulk ? places : recent;
   }
   // No answer of an archive's could make this start's exposed entries less pressing.
   const Deadline from =
