@@ -47,7 +47,7 @@ class Claims:
         self._instants: list[Run] = []
         """For each, the run of rows that are stamps of the same reading, and so compare alike."""
         for _, alike in itertools.groupby(sound, lambda each: (each.issuer, each.stamp.counter, each.answer,
-                                                               each.stamp.own_clock_fault)):
+                                                               each.stamp.own_clock_fault, each.stamp.may_be_a_retry)):
             count = len(list(alike))
             self._instants += [Run(len(self._instants), len(self._instants) + count - 1)] * count
         self.unordered: list[list[Run]] = []
@@ -64,7 +64,12 @@ class Claims:
     def before(self, first: int, second: int) -> bool:
         return self._pairs.order(self._events[first], self._events[second]) == BEFORE
 
+    def _follows_none(self, at: int) -> bool:
+        return self._events[at].stamp.may_be_a_retry
+
     def _unordered_above(self, at: int) -> list[Run]:
+        if self._follows_none(at) and at:
+            return [Run(0, at - 1)]
         found: list[Run] = []
 
         def add(run: Run) -> None:
@@ -82,7 +87,7 @@ class Claims:
         met, above = None, at - 1
         while met is None and above >= top:
             first = self._instants[above].first if self._events[at].answer.rough else above
-            met, above = above if came_first(above, first) else None, first - 1
+            met, above = above if came_first(above, first) and not self._follows_none(above) else None, first - 1
         rest = list(self.unordered[met]) if met is not None else [Run(0, top - 1)] if top else []
         for _ in range(MOST_STEPS):
             if not rest or not self.before(rest[0].first, at):
@@ -109,7 +114,7 @@ class Claims:
         if end:
             return end - 1
         below = at + 1
-        while below < len(self._events) and self._events[below].answer.rough:
+        while not self._follows_none(at) and below < len(self._events) and self._events[below].answer.rough:
             if self.before(below, at):
                 return below
             below = self._instants[below].last + 1

@@ -14,6 +14,7 @@ SIGN1_TAG = b"\xd2"
 CHOICE = -65537
 OWN_CLOCK_FAULT = 7
 EARLIER_CAPTURE = 19
+MAY_BE_RETRIES = 5
 ENTRY_KEYS = ["v", "log", "seq", "prev", "notes", "parts", "terms", "stamps", "follows"]
 NOT_IN_LABELS = {*range(0x20), *range(0x7F, 0xA0), *range(0x2028, 0x202F), *range(0x2066, 0x206A)}
 
@@ -31,6 +32,8 @@ class Stamp(NamedTuple):
     data: bytes | None = None
     urgent: bool = False
     era_name: bytes = b""
+    may_be_a_retry: bool = False
+    """So its event came no later than its time, and perhaps long before."""
 
 
 class Binding(NamedTuple):
@@ -131,6 +134,9 @@ def read_entry(payload: bytes) -> Entry:
     terms = _list(fields["terms"], 11 if version == 1 else 14)
     binding = None if version == 1 else Binding(_bytes(terms[11], 32), _uint(terms[12], 255), _int(terms[13]))
     stamps = [_stamp(stamp, parts, version) for stamp in _list(fields["stamps"], 0, 64)]
+    marks = [int.from_bytes(body, "little") for kind, body in notes if kind == MAY_BE_RETRIES]
+    stamps = [stamp._replace(may_be_a_retry=any(each >> index & 1 for each in marks))
+              for index, stamp in enumerate(stamps)]
     require(_uint(stream, 1) == 0 or not stamps, "a journal holds no stamps")
     return Entry(Start(_uint(device, MAX_DEVICES), _uint(boot)), stream, seq, prev, sha256(b"\0" + payload).digest(),
                  _bytes(terms[0], 32), _uint(terms[1]), tuple(map(_int, terms[2:11])), binding, stamps, notes)

@@ -18,7 +18,7 @@ from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relie
 from .parts import SEAM
 from .receipts import Place, Receipt, read_receipt
 from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, number_now,
-                     require_unrefuted, survey_for)
+                     require_unrefuted, retry_caution, survey_for)
 from .trails import Moment
 from .tries import Scale, StampId, Tries, choose, fold, keys_in
 from .wire import Bounds, Refused, Start, require
@@ -259,7 +259,7 @@ class Evidence:
                      or bool(self._disowned[entry.hash])
                      or self._flags.convict(place.device, stamp.answer.interval, survey, roster.terms.tolerated_faults))
             cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._disowned[entry.hash],
-                        self._key_cautions[entry.hash]]
+                        self._key_cautions[entry.hash], retry_caution(stamp)]
             answer, notes = self._narrow(entry.issuer, stamp)
             guess = None if answer.rough else estimate(self.notes.get(entry.issuer, []), entry.issuer, stamp, roster)
             if guess:

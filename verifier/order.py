@@ -75,6 +75,14 @@ def compare(first: Event, second: Event, terms: Terms, tied: tuple[Bounds, str] 
     """`tied` is the gap by trails, which counts only where it is the narrowest."""
     if first.doubt or second.doubt:
         return Comparison()
+    found = _of_stamps(first, second, terms, tied)
+    if not (first.stamp.may_be_a_retry or second.stamp.may_be_a_retry):
+        return found
+    # Such an event may be any time before its stamp, so it can only be shown to have come first.
+    return Comparison(CANNOT_TELL if (second if found.order == BEFORE else first).stamp.may_be_a_retry else found.order)
+
+
+def _of_stamps(first: Event, second: Event, terms: Terms, tied: tuple[Bounds, str] | None) -> Comparison:
     gaps = [*_by_scales(first.moment, second.moment), *_by_notes(first, second, terms)]
     one_counter = first.issuer == second.issuer and not any(
         each.stamp.own_clock_fault or each.stamp.earlier_capture or each.rewound for each in (first, second))

@@ -108,6 +108,11 @@ def disowned(entry: Entry, key: Key, roster: Roster, covered: Container[bytes]) 
             "so a thief may have made it")
 
 
+def retry_caution(stamp: Stamp) -> str:
+    return stamp.may_be_a_retry * ("it may be a retry: its issuer could not rule out an earlier try, so its event came "
+                                   "no later than this")
+
+
 def check_stamp(entry: Entry, stamp: Stamp, roster: Roster, receipts: Iterable[Receipt],
                 survey: Survey | None = None, ended_keys_vouch: bool = False) -> tuple[Neighbours, list[str]]:
     """Checks the stamp's answer against its evidence. Returns what its witnesses say, and any cautions."""
@@ -170,7 +175,7 @@ def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: 
     stolen = disowned(entry, key, roster, covered)
     require(event is None or sha256(event).digest() == stamp.digest, "the event is not the one that was stamped")
     device = issuer_of(entry, roster)
-    caution = "; ".join(filter(None, [stolen, key_caution(entry, key, roster), *cautions,
+    caution = "; ".join(filter(None, [stolen, key_caution(entry, key, roster), retry_caution(stamp), *cautions,
                                       device.place_caution(entry.roster_version, stamp.answer)]))
     return Verified(name, entry.issuer, entry.roster_version, stamp, caution or None, neighbours, device,
                     bool(stolen or neighbours.contradicting))

@@ -43,7 +43,7 @@ def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
     answer = event.answer
     shown = answer.rough if answer.anchored else answer.true_interval or answer.rough or event.estimate
     proven = bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
-                  and utc_is_known(shown.latest))
+                  and not event.stamp.may_be_a_retry and utc_is_known(shown.latest))
     return {"id": event.id, "device": event.issuer.device, "name": event.issuer_name,
             "utc": show_time(sum(shown) // 2, "UTC") if shown and proven else None,
             "time": shown and show_time(sum(shown) // 2, zone, proven),

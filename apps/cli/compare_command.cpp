@@ -121,7 +121,7 @@ void print_order(const Comparison& found, const Party& earlier, const Exhibits& 
   const Nanos least = std::min(std::abs(found.gap.value_or(Interval<Nanos>{}).earliest),
                                std::abs(found.gap.value_or(Interval<Nanos>{}).latest));
   std::string verdict = "two neighbours of each did not sign for enough to bear that order out";
-  if (within && *within >= least) {
+  if (found.gap && within && *within >= least) {
     verdict = fmt::format(
         "neighbours first saw the earlier stamp up to {} after its time, so {} could have made it after the "
         "later event",
@@ -167,6 +167,8 @@ int run_compare(const Arguments& arguments) {
   const bool in_doubt = first.timing.in_doubt || second.timing.in_doubt;
   std::string rests_on(describe(found.basis));
   if (found.conflict) rests_on = "nothing: their scales contradict each other, so an issuer was faulty";
+  if (!found.conflict && (first.timing.no_later_than || second.timing.no_later_than))
+    rests_on = "the latest that an event can have been, as its stamp may be a retry. That bounds no gap";
   if (in_doubt) rests_on = "nothing: the time of a stamp is in doubt";
   if (one_event) rests_on = "nothing: they are tries of one event";
   const int code = in_doubt ? kNo : kYes;

@@ -237,7 +237,7 @@ VerifiedRecord Exhibits::open_event(const std::string& name) const {
 }
 
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
-  inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Dossier({}).on(record.id(), record);
+  inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Dossier({}).on(record.entry, record.index, record);
   if (!judge_) {
     const std::string dispute = record.corroboration.dispute(*roster_);
     judgement.add(dispute, !dispute.empty());

@@ -47,7 +47,7 @@ void prepare(const fs::path& folder, const PublicKey& authority) {
   }
   make_folder(folder);
   const auto lock = lock_file(folder / kRosterLockFile);
-  if (!exists(folder / kKeyFile)) write_key(folder / kKeyFile, generate_key());
+  if (!exists(folder / kKeyFile)) write_first_key(folder, generate_key());
   if (read_key(folder / kKeyFile).public_key == authority)
     throw BadInput(
         "that is this device's own key: give the authority's, which `meshtime roster show` prints");

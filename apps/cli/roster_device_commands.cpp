@@ -23,7 +23,7 @@ int run_keygen(const Arguments& arguments) {
   make_folder(folder);
   const fs::path file = folder / (next ? kNextKeyFile : kKeyFile);
   const bool created = !exists(file);
-  if (created) write_key(file, generate_key());
+  if (created) next ? write_key(file, generate_key()) : write_first_key(folder, generate_key());
   const std::string key = to_hex(read_key(file).public_key);
   if (arguments.json()) {
     print(Json::object().set("key", key).set("file", file.string()).set("created", created));

@@ -112,7 +112,7 @@ void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumbe
     for (const char* stale : {kStartFile, kPidFile}) fs::remove(folder / stale);
     // A link, so that every process maps the same pages.
     if (!fs::exists(folder / kRosterFile)) fs::create_hard_link(roster, folder / kRosterFile);
-    if (!fs::exists(folder / kKeyFile)) write_key(folder / kKeyFile, cast.key_of(device, scheme));
+    if (!fs::exists(folder / kKeyFile)) write_first_key(folder, cast.key_of(device, scheme));
   }
   sync_folder(path_ / kDevicesFolder);
 }

@@ -9,6 +9,7 @@
 #include "common/base/wide.h"
 #include "device/bounds/windows.h"
 #include "device/evidence/part.h"
+#include "device/record/tries.h"
 #include "device/wire/claim.h"
 #include "inquiry/volume.h"
 
@@ -148,7 +149,8 @@ Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter
           .unbroken = counter.around(answer.counter),
           .rewound = counter.is_rewound(answer.counter) || answer.reason == Reason::earlier_capture,
           .seam = seam,
-          .knows_its_seam = is_known};
+          .knows_its_seam = is_known,
+          .no_later_than = may_be_a_retry(entry, index)};
 }
 
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer) {
@@ -189,6 +191,9 @@ Comparison compare(const Timing& first, const Timing& second, const std::optiona
   found.witnessed = found.order == Order::before
                         ? witnessed_before(first, second)
                         : found.order == Order::after && witnessed_before(second, first);
+  // Such an event may be any time before its stamp, so it can only be shown to have come first.
+  if ((found.order == Order::before ? second : first).no_later_than && found.order != Order::cannot_tell) return {};
+  if (first.no_later_than || second.no_later_than) return {.order = found.order, .conflict = found.conflict, .witnessed = found.witnessed};
   return found;
 }
 

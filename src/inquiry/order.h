@@ -39,6 +39,7 @@ struct Timing {
   std::optional<Interval<MeshTime>> estimate;
   Seam seam{};
   bool knows_its_seam = true;  ///< Not if it was made before its device could learn of a blackout.
+  bool no_later_than = false;  ///< See `may_be_a_retry`.
 
   /// With any estimate as its interval: for saying where its device was, and not for proving.
   [[nodiscard]] Answer likely() const;

@@ -26,7 +26,7 @@ Doubts doubts_on(DeviceId device, const Judge& judge) {
     if (entry.stamps.empty() || !is_signed(verifier, entry)) return;
     const SignatureCheck signature = judge.covers().check_entry(verifier, entry);
     for (StampId id{entry.log, entry.seq}; id.index < entry.stamps.size(); ++id.index) {
-      if (Judgement judgement = dossier.on(id, signature); judgement.in_doubt)
+      if (Judgement judgement = dossier.on(entry, id.index, signature); judgement.in_doubt)
         cautions.emplace(id, std::move(judgement.caution));
     }
   };

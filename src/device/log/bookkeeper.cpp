@@ -16,6 +16,7 @@ Bookkeeper::Bookkeeper(Context& shared, net::Net& carrier, CopyLimits limits)
 
 void Bookkeeper::on_loaded() {
   keys.open();
+  finder.open();
   issuer.on_loaded();
   store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
   near.wake();
@@ -27,6 +28,7 @@ void Bookkeeper::on_loaded() {
 void Bookkeeper::on_disk(DiskResult& result) {
   if (store.note_losses(result)) {
     keys.check();
+    finder.note_loss();
     scrubber.hurry();
   }
   if (context.disk.has_stalled(context.now, kRecentEpoch)) pruner.drop_passed_on();

@@ -338,7 +338,7 @@ TEST(RetryKey, WaitsForARestoreThatAllDisksHaveHeldUp) {
   for (const std::uint64_t back : {0U, 2U}) expect_a_retry_to_outlast(90 * kSecond, back, {0, 1, 2, 3});
 }
 
-TEST(RetryKey, DISABLED_WaitsForHoldersWhoseDisksHaveStalled) {
+TEST(RetryKey, WaitsForHoldersWhoseDisksHaveStalled) {
   expect_a_retry_to_outlast(30 * kSecond, 0, {1, 2, 3});
 }
 

@@ -42,6 +42,7 @@ class Context {
 
   [[nodiscard]] DeviceId self() const { return identity_.device; }
   [[nodiscard]] BootId boot() const { return identity_.boot; }
+  [[nodiscard]] bool is_new() const { return identity_.is_new; }
   [[nodiscard]] bool on_battery() const { return identity_.on_battery; }
   [[nodiscard]] const PublicKey& public_key() const { return identity_.key.public_key; }
   [[nodiscard]] const Roster& roster() const { return *identity_.roster; }

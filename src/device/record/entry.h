@@ -73,6 +73,7 @@ enum class NoteKind : std::uint8_t {
   retry_keys = 2,  ///< In a log of stamps. See device/log/store/retry_keys.h.
   head = 3,        ///< In a journal. See device/record/signed_head.h.
   links = 4,       ///< In a journal. See device/evidence/dense_trail.h.
+  may_be_retries = 5,  ///< In a log of stamps. See device/record/tries.h.
 };
 
 struct Note {

@@ -12,6 +12,7 @@ namespace meshtime {
 
 /// The first byte of a key.
 enum class Table : std::uint8_t {
+  forgetful = 'A',  ///< One row. See device/log/keys/try_finder.h.
   blobs = 'B',
   checkpoints = 'C',
   entries = 'E',   ///< Each entry, followed by its receipts.

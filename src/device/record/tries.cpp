@@ -55,6 +55,21 @@ std::optional<EarlierCapture> capture_of(const Entry& entry, std::size_t index) 
   return found;
 }
 
+void note_possible_retries(Entry& entry, std::uint64_t indexes) {
+  static_assert(kMaxStamps <= 64);
+  if (indexes == 0) return;
+  Bytes body;
+  for (; indexes != 0; indexes >>= 8U) body.push_back(static_cast<std::uint8_t>(indexes));
+  entry.notes.push_back({NoteKind::may_be_retries, std::move(body)});
+}
+
+bool may_be_a_retry(const Entry& entry, std::size_t index) {
+  return std::ranges::any_of(entry.notes, [&](const Note& note) {
+    return note.kind == NoteKind::may_be_retries && index / 8 < note.body.size() &&
+           (note.body[index / 8] & (1U << index % 8)) != 0;
+  });
+}
+
 std::vector<KeyedStamp> keyed_stamps(const Entry& entry) {
   std::vector<KeyedStamp> stamps;
   each_row(entry, [&](std::size_t index, const RetryKey& key) {

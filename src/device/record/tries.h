@@ -26,6 +26,12 @@ struct EarlierCapture {
 void note_capture(Entry& entry, const EarlierCapture& capture);
 std::optional<EarlierCapture> capture_of(const Entry& entry, std::size_t index);
 
+/// Signs that these stamps, one bit for each index, have only the time of a call that may not have been the
+/// first. Call it after the entry's last key.
+void note_possible_retries(Entry& entry, std::uint64_t indexes);
+/// Then its event came no later than its time, and perhaps long before.
+bool may_be_a_retry(const Entry& entry, std::size_t index);
+
 struct KeyedStamp {
   EventName event{};
   StampId id;

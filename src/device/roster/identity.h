@@ -18,6 +18,7 @@ struct Identity {
   /// Null where they finish within the call.
   std::function<Counter()> work_done_at;
   HostClocks clocks;
+  bool is_new = false;  ///< Its key is known never to have been run with, so an empty disk has lost nothing.
 };
 
 }  // namespace meshtime

@@ -119,7 +119,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .second_key = event.second_key,
                    .data = event.data,
                    .urgent = event.urgent,
-                   .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr},
+                   .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr,
+ .at_call = !event.at || event.at_call},
                   now);
   }
 }

@@ -359,7 +359,7 @@ void serve(const std::filesystem::path& folder, Platform& platform) {
   try {
     Daemon(folder,
            {files.device, random_word(), files.key, files.roster, platform.on_battery(),
-            platform.work_done_at(), platform.start_clocks(files.roster->rules())},
+            platform.work_done_at(), platform.start_clocks(files.roster->rules()), take_unstarted_mark(folder)},
            files.next_key, platform)
         .run();
   } catch (const CounterBroken&) {

@@ -124,6 +124,19 @@ RosterPtr roster_or_its_copy(const fs::path& folder, const Scheme& scheme) {
   }
 }
 
+void write_first_key(const fs::path& folder, const KeyPair& key) {
+  write_key(folder / kKeyFile, key);
+  publish_file(folder / kUnstartedFile, {}, Publish::replace);
+}
+
+bool take_unstarted_mark(const fs::path& folder) try {
+  if (!fs::remove(folder / kUnstartedFile)) return false;
+  sync_folder_of(folder / kUnstartedFile);
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 void pin_authority(const fs::path& folder, const PublicKey& authority) {
   publish_file(folder / kAuthorityFile, bytes_of(to_hex(authority) + '\n'), Publish::replace);
 }

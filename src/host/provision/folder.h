@@ -14,6 +14,8 @@ inline constexpr const char* kRosterFile = "roster";
 /// A daemon's second copy, from which it starts if the first is damaged.
 inline constexpr const char* kRosterCopyFile = "roster.copy";
 inline constexpr const char* kRosterLockFile = "roster.lock";
+/// Empty. It is there from the making of `key` until the first start.
+inline constexpr const char* kUnstartedFile = "unstarted";
 /// The public key of the mine that `meshtime join` named.
 inline constexpr const char* kAuthorityFile = "authority";
 
@@ -26,6 +28,11 @@ void save_roster(const std::filesystem::path& file, const Roster& roster);
 
 /// A device's roster, or its copy if that is damaged.
 RosterPtr roster_or_its_copy(const std::filesystem::path& folder, const Scheme& scheme = ed25519());
+
+/// Gives a folder the key of a device that has never run, and marks it so.
+void write_first_key(const std::filesystem::path& folder, const KeyPair& key);
+/// Removes that mark. True only if it was there, and is gone for good.
+bool take_unstarted_mark(const std::filesystem::path& folder);
 
 void pin_authority(const std::filesystem::path& folder, const PublicKey& authority);
 std::optional<PublicKey> pinned_authority(const std::filesystem::path& folder);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "device/record/tries.h"
 #include "host/os/workers.h"
 #include "inquiry/custody/excerpt_rows.h"
 #include "inquiry/custody/inventory.h"
@@ -42,7 +43,7 @@ Dossier::Dossier(std::vector<Finding> findings, CounterBook counters)
   }
 }
 
-Judgement Dossier::on(const StampId& id, const SignatureCheck& signature) const {
+Judgement Dossier::on(const StampId& id) const {
   Judgement judgement;
   for (std::size_t number = 0; number < kFindingKinds && !findings_.empty(); ++number) {
     const auto kind = static_cast<FindingKind>(number);
@@ -59,8 +60,15 @@ Judgement Dossier::on(const StampId& id, const SignatureCheck& signature) const 
       break;
     }
   }
-  if (signature.disowned) judgement.add(describe_disowned(id.log.device), true);
+  return judgement;
+}
+
+Judgement Dossier::on(const Entry& entry, std::size_t index, const SignatureCheck& signature) const {
+  Judgement judgement = on({entry.log, entry.seq, index});
+  if (signature.disowned) judgement.add(describe_disowned(entry.log.device), true);
   judgement.add(signature.caution, false);
+  if (may_be_a_retry(entry, index))
+    judgement.add("it may be a retry: its issuer could not rule out an earlier try, so its event came no later than this", false);
   return judgement;
 }
 
@@ -249,7 +257,7 @@ std::vector<Finding> Judge::inherited(DeviceId device) const {
 
 Judgement Judge::on(const VerifiedRecord& record) const {
   const Entry& entry = record.entry;
-  Judgement judgement = dossier(entry.log.device).on(record.id(), record);
+  Judgement judgement = dossier(entry.log.device).on(entry, record.index, record);
   const Verifier verifier(archive_.roster());
   const Bytes payload = encode_payload(entry);
   bool same = false;

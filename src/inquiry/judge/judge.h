@@ -30,7 +30,10 @@ class Dossier {
  public:
   explicit Dossier(std::vector<Finding> findings, CounterBook counters = {});
 
-  [[nodiscard]] Judgement on(const StampId& id, const SignatureCheck& signature = {}) const;
+  /// By the findings alone.
+  [[nodiscard]] Judgement on(const StampId& id) const;
+  /// With all that its own entry says against it.
+  [[nodiscard]] Judgement on(const Entry& entry, std::size_t index, const SignatureCheck& signature) const;
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
   [[nodiscard]] const CounterBook& counters() const { return counters_; }
 

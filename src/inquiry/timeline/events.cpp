@@ -117,7 +117,7 @@ class DeviceEvents {
         event.name = issuer_name(entry, roster);
         event.place = whereabouts_.value().of(entry, event.timing.likely());
         of_notes.add(whereabouts_.value().caution(entry, event.timing.likely()), false);
-        add(std::move(event), *signature, of_notes, tries);
+        add(std::move(event), dossier_.on(entry, index, *signature), of_notes, tries);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
             {entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
@@ -129,12 +129,11 @@ class DeviceEvents {
     return archive_.cut() != nullptr && archive_.cut()->manifest.is_timeless(answer);
   }
 
-  void add(Event event, const SignatureCheck& signature, const Judgement& of_notes, const Tries* tries) {
+  void add(Event event, Judgement judgement, const Judgement& of_notes, const Tries* tries) {
     if (total_++ >= query_.most) {
       throw BadInput(fmt::format("that is more than {} events: choose fewer with --from, --to or --devices",
                                  query_.most));
     }
-    Judgement judgement = dossier_.on(event.id, signature);
     judgement.add(of_notes.caution, false);
     if (tries != nullptr) {
       tries->add_to(judgement, event.id);

@@ -54,7 +54,8 @@ void sort_events(std::vector<Event>& events, PairBook* pairs) {
 }
 
 bool is_same_instant(const Timing& first, const Timing& second) {
-  return first.device == second.device && first.answer == second.answer;
+  return first.device == second.device && first.answer == second.answer &&
+ first.no_later_than == second.no_later_than;
 }
 
 /// Works out each row's claims. Inside it, a row is known by its place among those that are not in doubt.
@@ -97,6 +98,7 @@ class Orderer {
   [[nodiscard]] bool timed(std::size_t at) const {
     return rough_interval(row(at).event.timing.answer).has_value();
   }
+  [[nodiscard]] bool follows_none(std::size_t at) const { return row(at).event.timing.no_later_than; }
   [[nodiscard]] Order between(std::size_t first, std::size_t second) const {
     return order_of(row(first).event, row(second).event, pairs_);
   }
@@ -106,6 +108,7 @@ class Orderer {
 
   /// Whatever came before the nearest row that came first, came before this one too.
   [[nodiscard]] std::vector<RowRun> unordered_above(std::size_t at) const {
+    if (follows_none(at) && at > 0) return {{0, at - 1}};
     std::vector<RowRun> found;  // Nearest first.
     const auto add = [&](const RowRun& run) {
       const bool joins =
@@ -124,7 +127,7 @@ class Orderer {
     while (!met && next > 0 && (timed(at) || at - next < kNearby)) {
       --next;
       const std::size_t first = timed(at) ? instant_of(next).first : next;
-      met = came_first(next, first);
+      met = came_first(next, first) && !follows_none(next);
       if (!met) next = first;
     }
     std::vector<RowRun> open = met ? row(next).unordered : std::vector<RowRun>();
@@ -169,7 +172,7 @@ class Orderer {
     for (auto run = own.unordered.rbegin(); run != own.unordered.rend() && run->last + 1 == end; ++run)
       end = run->first;
     if (end > 0) own.surely_after = trusted_[end - 1];
-    for (std::size_t below = at + 1; !own.surely_after && below < trusted_.size() && timed(below);
+    for (std::size_t below = at + 1; !own.surely_after && !follows_none(at) && below < trusted_.size() && timed(below);
          below = instant_of(below).last + 1) {
       if (before(below, at)) own.surely_after = trusted_[below];
     }
@@ -217,14 +220,15 @@ std::string ShownTime::middle(const Zone& zone) const {
 
 std::optional<ShownTime> shown_time(const Timing& timing) {
   const Answer& answer = timing.answer;
+  const bool is_proven = !timing.in_doubt && !timing.no_later_than;
   const auto& truth = answer.true_interval;
   if (!answer.anchored && truth && in_range(truth))
     return ShownTime{{truth->earliest.ns, truth->latest.ns},
-                     !timing.in_doubt && utc_is_known(truth->latest.ns)};
+                     is_proven && utc_is_known(truth->latest.ns)};
   const auto mesh = timing.estimate ? timing.estimate : rough_interval(answer);
   if (!mesh) return std::nullopt;
   return ShownTime{{mesh->earliest.ns, mesh->latest.ns},
-                   answer.anchored && !timing.in_doubt && utc_is_known(mesh->latest.ns)};
+                   answer.anchored && is_proven && utc_is_known(mesh->latest.ns)};
 }
 
 }  // namespace meshtime::inquiry

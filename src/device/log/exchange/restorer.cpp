@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kMaxSources = 256;
 constexpr Seq kFetchedInOrder = 64;
+constexpr Nanos kHeldUpAfter = 2 * kSecond;
 
 }  // namespace
 
@@ -112,6 +113,14 @@ bool Restorer::will_end_by(Uptime then) const {
   }
   const Nanos each = (took_ - longest_pause_) / static_cast<Nanos>(restored_) + 1;
   return static_cast<Nanos>(left) < (then - context_.now) / each;
+}
+
+bool Restorer::is_held_up() const {
+  if (restored_ > 0 && context_.now - last_restored_at_ < kHeldUpAfter) return false;
+  return std::ranges::any_of(tasks_, [&](const Task& task) {
+    return !task.repair && brings_stamps(task) && context_.peer(task.holder) != nullptr &&
+           !source_of(task.holder).gone_at.due(context_.now) && is_borne_out(task);
+  });
 }
 
 bool Restorer::needs(DeviceId holder) const {

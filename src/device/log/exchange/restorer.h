@@ -35,6 +35,8 @@ class Restorer {
   [[nodiscard]] bool is_fetching_stamps() const;
   /// Whether they are, and at their pace so far all will be back by then. One stall does not set the pace.
   [[nodiscard]] bool will_end_by(Uptime then) const;
+  /// Whether a holder in reach has some that more than its own word bears out, and none has lately come back.
+  [[nodiscard]] bool is_held_up() const;
   [[nodiscard]] bool needs(DeviceId holder) const;
   [[nodiscard]] std::uint64_t restored() const { return restored_; }
 

@@ -56,24 +56,29 @@ void CatchUp::run() {
   for (const auto& [device, when] : met_) missing.insert(device);
   std::erase_if(missing, [this](DeviceId device) { return !is_unasked(device); });
   const bool searched = !has_lost_some() || (surroundings_.knows_places() && to_seek().empty());
-  roll_called_ =
-      !answered_.empty() && missing.size() < kWantedReceipts && searched && !restorer_.lacks_stamps();
+  roll_called_ = !answered_.empty() && missing.size() < kWantedReceipts && searched &&
+                 !restorer_.lacks_stamps() && !awaits_a_list();
   if (!roll_called_) return;
   answered_.clear();
   met_.clear();
   sought_until_.clear();
 }
 
-bool CatchUp::is_under_way() const {
-  if (!context_.neighbours_asked || restorer_.is_fetching_stamps()) return true;
+bool CatchUp::may_yet_answer(Nanos patience) const {
   if (roll_called_ || context_.is_vehicle(context_.self())) return false;
-  const auto may_yet_answer = [&](const RadioPeer& peer) {
+  return std::ranges::any_of(context_.peers(), [&](const RadioPeer& peer) {
     const auto met = met_.find(peer.device);
     return !peer.vehicle && is_unasked(peer.device) &&
-           (met == met_.end() ? met_.size() < kMostDevices : context_.now - met->second < kLongestWait);
-  };
-  return std::ranges::any_of(context_.peers(), may_yet_answer) ||
-         (context_.now < searching_until_ && !to_seek().empty());
+           (met == met_.end() ? met_.size() < kMostDevices : context_.now - met->second < patience);
+  });
+}
+
+// Such a disk does not know its holders, so the one that has not answered may be the last.
+bool CatchUp::awaits_a_list() const { return has_lost_some() && may_yet_answer(kLongestForALog); }
+
+bool CatchUp::is_under_way() const {
+  return !context_.neighbours_asked || restorer_.is_fetching_stamps() || is_held_up() ||
+         may_yet_answer(kLongestWait) || (context_.now < searching_until_ && !to_seek().empty());
 }
 
 }  // namespace meshtime

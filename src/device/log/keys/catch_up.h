@@ -11,6 +11,8 @@ class CatchUp {
  public:
   /// The time is held up for no longer than this, nor is a stamp unless its retry key may be on its way.
   static constexpr Nanos kLongestWait = 12 * kSecond;
+  /// What one may wait in all, if so.
+  static constexpr Nanos kLongestForALog = 55 * kSecond;
 
   CatchUp(const Context& context, const LogStore& store, const Restorer& restorer,
           const net::Surroundings& surroundings)
@@ -23,17 +25,27 @@ class CatchUp {
 
   /// Neighbours in reach are still listing or returning entries, so a short wait may find a retry key.
   [[nodiscard]] bool is_under_way() const;
+  /// A neighbour in reach has entries that are not coming back, or has not told a disk that has lost some what
+  /// it holds.
+  [[nodiscard]] bool is_held_up() const { return restorer_.is_held_up() || awaits_a_list(); }
   /// At most one known neighbour has not answered, and all that the others listed is back. Each stamp has two
   /// holders, so only one that was left with strangers can be missing.
   [[nodiscard]] bool is_complete() const { return roll_called_ && !restorer_.lacks_stamps(); }
   [[nodiscard]] bool will_end_by(Uptime then) const { return restorer_.will_end_by(then); }
   [[nodiscard]] bool has_lost_some() const { return remembered_ || restorer_.restored() > 0; }
+  /// This start is the first with its key.
+  [[nodiscard]] bool is_first_start() const { return context_.is_new() && store_.was_empty() && !has_lost_some(); }
+  /// The disk is empty or old, or may be.
+  [[nodiscard]] bool has_forgotten() const { return has_lost_some() || (store_.was_empty() && !context_.is_new()); }
   /// In a crowd the radio has partners, who need not be the old holders. So a disk that has lost entries asks
   /// for all those that its neighbours hear, a few at a time.
   [[nodiscard]] std::vector<DeviceId> to_seek() const;
 
  private:
   [[nodiscard]] bool is_unasked(DeviceId device) const;
+  [[nodiscard]] bool awaits_a_list() const;
+  /// Whether a fixed neighbour that was met within that span has not answered.
+  [[nodiscard]] bool may_yet_answer(Nanos patience) const;
   void search();
 
   const Context& context_;

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Nanos kPollEvery = kSecond / 20;
 constexpr Nanos kLookAgainAfter = 2 * kSecond;
-constexpr Nanos kLongestForALog = 55 * kSecond;
 
 }  // namespace
 
@@ -36,6 +35,40 @@ bool TryFinder::knows_all() const {
          context_.disk.read_failure().empty() && std::ranges::all_of(store_.own_logs(), is_whole);
 }
 
+void TryFinder::open() {
+  context_.disk.read({keys_under(table_key(Table::forgetful), 1)}, [this](DiskResult& result) {
+    opened_ = true;
+    const bool is_read = !result.rows.empty() && !result.skipped_rows;
+    row_is_set_ = is_read && !result.rows[0].empty() && result.rows[0][0].value != Bytes{0};
+    if (!is_read || row_is_set_) note_loss();
+  });
+}
+
+void TryFinder::note_loss() { forgetful_until_ = context_.now + kRetriesWithin; }
+
+void TryFinder::keep_forgetful_row() {
+  if (!opened_) return;
+  if (catch_up_.has_forgotten() && !std::exchange(loss_noted_, true)) note_loss();
+  const bool is_forgetful = context_.now < forgetful_until_;
+  if (is_forgetful == row_is_set_) return;
+  const Row row{table_key(Table::forgetful), {static_cast<std::uint8_t>(is_forgetful)}};
+  if (context_.disk.write_lazily(row, context_.now)) row_is_set_ = is_forgetful;
+}
+
+bool TryFinder::may_have_missed() const {
+  if (!opened_ || context_.now < forgetful_until_ || (catch_up_.has_forgotten() && !loss_noted_) ||
+      !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() || !context_.disk.read_failure().empty())
+    return true;
+  if (catch_up_.is_first_start()) return false;
+  // No disk can tell by itself that it is old, and a vehicle never meets all its holders again.
+  return context_.is_vehicle(context_.self()) ? context_.now < Uptime{kRetriesWithin}
+                                              : catch_up_.is_under_way() || !catch_up_.is_complete();
+}
+
+std::string_view TryFinder::obstacle() const {
+  return catch_up_.is_held_up() ? context_.disk.failure(context_.now) : std::string_view();
+}
+
 void TryFinder::find(const StampRequest& request, Found found) {
   look({request, std::move(found), context_.now, context_.now + CatchUp::kLongestWait});
 }
@@ -56,7 +89,7 @@ void TryFinder::on_rows(Search search, const std::vector<KeyRange>& reads, const
   for (const KeyRange& read : reads) {
     const Row* blocked = context_.disk.blocked_row(read.from);
     if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
-      return search.found(EarlierTry{*id});
+      return search.found(EarlierTry{*id}, false);
   }
   search.settled = search.settled && !result.rows.empty();
   bool damaged = result.skipped_rows;
@@ -78,13 +111,13 @@ void TryFinder::load(Search search, const StampId& id, bool is_exact) {
                 const bool is_kept =
                     (state.archived() | (state.collected - state.withdrawn)).contains(id.seq);
                 if (!stored && erased && is_kept && is_exact)
-                  return search.found(EarlierTry{.id = id, .archived = true});
+                  return search.found(EarlierTry{.id = id, .archived = true}, false);
                 if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
                 const Stamp& stamp = stored->entry.stamps[id.index];
                 if (stamp.digest != search.request.digest || stamp.label != search.request.label ||
                     context_.is_anothers(stored->entry))
                   return on_miss(search, false);
-                search.found(EarlierTry{id, std::move(stored)});
+                search.found(EarlierTry{id, std::move(stored)}, false);
               });
 }
 
@@ -93,17 +126,20 @@ void TryFinder::on_miss(Search search, bool met_damage) {
   if (const Nanos took = context_.now - search.looked_at;
       !search.request.urgent && took > std::max(search.stall, kLookAgainAfter))
     search.give_up_at = search.give_up_at + (took - std::exchange(search.stall, took));
+  const Uptime limit = search.began + search.stall + CatchUp::kLongestForALog;
   const bool is_worth_more =
-      !search.request.urgent && catch_up_.will_end_by(search.began + search.stall + kLongestForALog);
+      !search.request.urgent &&
+      (catch_up_.will_end_by(limit) || (catch_up_.is_held_up() && obstacle().empty() && context_.now + kLookAgainAfter < limit));
   if (is_worth_more) search.give_up_at = std::max(search.give_up_at, context_.now + kLookAgainAfter);
   if (context_.now >= search.give_up_at || search.began < cut_off_ ||
       (search.settled && is_settled() && !may_mend))
-    return search.found(std::nullopt);
+    return search.found(std::nullopt, met_damage || may_have_missed());
   waiting_.push_back(std::move(search));
   look_at_.no_later_than(context_.now + kPollEvery);
 }
 
 void TryFinder::run() {
+  keep_forgetful_row();
   if (!look_at_.due(context_.now)) return;
   const bool settled = is_settled();
   for (auto next = waiting_.begin(); next != waiting_.end();) {

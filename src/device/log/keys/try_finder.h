@@ -21,20 +21,30 @@ std::vector<EventName> names_of(const StampRequest& request);
 
 /// A try that is missed costs only a second stamp, which every inquiry folds into the first. So a miss is
 /// looked up again only while entries are coming back, and for at most `CatchUp::kLongestWait`, unless the
-/// whole log will soon be back and the event is no alarm.
+/// event is no alarm, and the whole log will soon be back or is held up within reach.
 class TryFinder {
  public:
-  using Found = std::function<void(const std::optional<EarlierTry>&)>;
+  /// With no try, `unsure` says that one may exist all the same.
+  using Found = std::function<void(const std::optional<EarlierTry>&, bool unsure)>;
+  /// Clients repeat a request until it is answered, so retries come this soon after a loss.
+  static constexpr Nanos kRetriesWithin = 3600 * kSecond;
 
   TryFinder(Context& context, LogStore& store, KeyBook& keys, const CatchUp& catch_up)
       : context_(context), store_(store), keys_(keys), catch_up_(catch_up) {}
 
+  /// Once the store is open.
+  void open();
+  /// The running disk has lost rows.
+  void note_loss();
   /// `found` is called once, and later.
   void find(const StampRequest& request, Found found);
   /// An alarm may not overtake a much earlier request, so the searches for those end with their next look.
   void make_way() { cut_off_ = context_.now - kInDoubtAfter; }
   /// Nothing suggests that the device has made a stamp which it cannot find.
   [[nodiscard]] bool knows_all() const;
+
+  /// Why entries that are in reach cannot be fetched back; empty if there are none, or they can.
+  [[nodiscard]] std::string_view obstacle() const;
 
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
@@ -52,6 +62,9 @@ class TryFinder {
   };
 
   [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] bool may_have_missed() const;
+  /// The row outlasts restarts, until the device has run for `kRetriesWithin` since the loss.
+  void keep_forgetful_row();
   void look(Search search);
   void on_rows(Search search, const std::vector<KeyRange>& reads, const DiskResult& result);
   /// A row of version 0.4 does not show the label, so only its record can tell that it is this event's.
@@ -65,6 +78,10 @@ class TryFinder {
   std::list<Search> waiting_;
   Deadline look_at_;
   Uptime cut_off_;
+  bool opened_ = false;
+  bool loss_noted_ = false;  ///< That with which this start began.
+  bool row_is_set_ = false;
+  Uptime forgetful_until_;
 };
 
 }  // namespace meshtime
