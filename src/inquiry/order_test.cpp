@@ -28,6 +28,18 @@ TEST(Compare, OverlappingIntervalsCannotBeOrdered) {
   EXPECT_EQ(compare(stamp(2, 210, 100), stamp(1, 0, 100)).order, Order::after);
 }
 
+TEST(Compare, APossibleRetryIsOnlyEverShownToHaveComeFirst) {
+  Timing retry = stamp(1, kSecond, 100);
+  retry.no_later_than = true;
+  const Timing early = stamp(2, 0, 100);
+  const Timing late = stamp(2, 2 * kSecond, 100);
+  EXPECT_EQ(compare(early, retry).order, Order::cannot_tell);
+  EXPECT_EQ(compare(retry, early).order, Order::cannot_tell);
+  EXPECT_EQ(compare(retry, late).order, Order::before);
+  EXPECT_EQ(compare(late, retry).order, Order::after);
+  for (const Timing& other : {early, late, stamp(2, kSecond, 100)}) EXPECT_FALSE(compare(retry, other).gap);
+}
+
 TEST(Compare, TheGapAllowsForMeshTimeHavingSlewed) {
   const Interval<Nanos> gap = compare(stamp(1, 0, 0), stamp(2, 100 * kSecond, 0)).gap.value();
   EXPECT_TRUE(gap.contains(static_cast<Nanos>(100e9 / (1 - 480e-6))));

@@ -1,6 +1,7 @@
 // A keyed event is always logged, gets its first stamp if that is in reach, and is never falsely refused.
 #include <gmock/gmock.h>
 
+#include "device/log/keys/try_finder.h"
 #include "device/log/store/retry_keys.h"
 #include "device/log/test_collector.h"
 #include "device/record/record.h"
@@ -37,6 +38,11 @@ EventName event_of(const StampResult& result) {
   return own == keyed.end() ? EventName{} : own->event;
 }
 
+bool is_marked(const StampResult& result) {
+  const Record record = decode_record(result.record);
+  return may_be_a_retry(record.entry, record.index);
+}
+
 /// Restarts device 0 on a sound, empty, old or damaged disk, with any of its neighbours out of reach.
 void upset(LogMesh& mesh, Random& random, std::vector<TestDisk>& backups) {
   backups.push_back(mesh.nodes[0].disk);
@@ -70,7 +76,7 @@ void try_at_random(std::uint64_t seed) {
     if (is_new) {
       const auto boot = random.below(2) == 0 ? std::optional(mesh.nodes[0].boot) : std::nullopt;
       events.push_back(
-          {{.at = mesh.nodes[0].counter(), .retry_key = LogMesh::nth_key(step), .boot = boot}, {}});
+          {{.at = mesh.nodes[0].counter(), .retry_key = LogMesh::nth_key(step), .boot = boot, .at_call = !boot}, {}});
     }
     auto& [event, tries] = is_new ? events.back() : events[random.next() % events.size()];
     const bool is_in_reach = std::ranges::any_of(tries, [&](const StampResult& earlier) {
@@ -83,6 +89,9 @@ void try_at_random(std::uint64_t seed) {
     EXPECT_LT(mesh.now - began, 14 * kSecond) << step;
     EXPECT_EQ(std::ranges::count(tries, result.record, &StampResult::record) > 0, is_in_reach) << step;
     expect_a_true_try(result, event);
+    if (!is_in_reach && (!tries.empty() || event.boot)) {
+      EXPECT_EQ(is_marked(result), event.at_call) << step;
+    }
     tries.push_back(result);
   }
 }
@@ -128,14 +137,20 @@ TEST(RetryKey, WaitsForARestoreThatIsUnderWayButNotForOneThatIsCut) {
 }
 
 TEST(RetryKey, IsHeldUpOnlyBrieflyByNeighboursThatAreHeardAndDoNotAnswer) {
-  LogMesh mesh(6);
-  mesh.nodes[1].jammed = mesh.nodes[2].jammed = true;
-  mesh.start(0);
-  mesh.run(15 * kSecond);
-  const Seq before = mesh.report(0).entries;
-  mesh.stamp(0, RetryKey{1});
-  mesh.run(kSecond);
-  EXPECT_EQ(mesh.report(0).entries, before + 1);
+  for (const bool is_empty : {false, true}) {
+    LogMesh mesh(6);
+    mesh.stamp_many(0, 1);
+    mesh.nodes[1].jammed = mesh.nodes[2].jammed = true;
+    is_empty ? mesh.wipe(0) : mesh.start(0);
+    mesh.run(15 * kSecond);
+    const Seq before = mesh.report(0).entries;
+    mesh.stamp(0, RetryKey{1});
+    mesh.run(kSecond);
+    // They may be the holders of what it has lost.
+    EXPECT_EQ(mesh.report(0).entries, before + (is_empty ? 0 : 1));
+    mesh.run(41 * kSecond);
+    EXPECT_EQ(mesh.report(0).entries, before + 1);
+  }
 }
 
 TEST(RetryKey, WithAnotherLabelOrContentIsAnotherEventAlsoInARowOfVersion4) {
@@ -340,6 +355,57 @@ TEST(RetryKey, WaitsForARestoreThatAllDisksHaveHeldUp) {
 
 TEST(RetryKey, WaitsForHoldersWhoseDisksHaveStalled) {
   expect_a_retry_to_outlast(30 * kSecond, 0, {1, 2, 3});
+}
+
+TEST(RetryKey, WaitsForTheOneNeighbourThatHasNotToldAnEmptyDiskWhatItHolds) {
+  LogMesh mesh(6);
+  const StampResult issued = mesh.stamp_batch(0, 0, 1)[0];
+  const DeviceId slow = issued.receipts.at(0).holder;
+  mesh.stop(issued.receipts.at(1).holder);
+  mesh.run(60 * kSecond);
+  mesh.nodes[slow].jammed = true;
+  mesh.wipe(0);
+  const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
+  mesh.run(25 * kSecond);
+  mesh.nodes[slow].jammed = false;
+  EXPECT_EQ(mesh.await(retry).id, issued.id);
+}
+
+TEST(RetryKey, IsNotSignedAgainOnADiskTooFullToTakeTheFirstTryBack) {
+  LogMesh mesh(4);
+  mesh.stamp_batch(0, 1, 1);
+  mesh.nodes[0].full = true;
+  const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
+  expect_in_doubt(first);
+  mesh.run(5 * kSecond);
+  mesh.start(0);
+  const StampResult meanwhile = mesh.stamp_batch(0, 0, 1)[0];
+  expect_in_doubt(meanwhile);
+  EXPECT_THAT(meanwhile.id, testing::AnyOf("", first.id));
+  mesh.nodes[0].full = false;
+  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].id, first.id);
+}
+
+TEST(PossibleRetry, IsSignedForAnHourAfterADiskIsLostThroughAnyRestart) {
+  LogMesh mesh(4);
+  int key = 0;
+  const auto marks = [&](bool at_call = true) {
+    return is_marked(ask(mesh, {.retry_key = LogMesh::nth_key(key++), .at_call = at_call}));
+  };
+  mesh.wipe(0);
+  EXPECT_TRUE(marks());
+  EXPECT_FALSE(marks(false)) << "with a capture";
+  EXPECT_FALSE(is_marked(ask(mesh, {.at_call = true}))) << "with no key";
+  mesh.start(0);
+  mesh.run(TryFinder::kRetriesWithin - 60 * kSecond);
+  EXPECT_TRUE(marks());
+  mesh.run(300 * kSecond);
+  EXPECT_FALSE(marks());
+  mesh.start(0);
+  EXPECT_FALSE(marks()) << "after a restart on a sound disk";
+  mesh.nodes[0].cut_off = true;
+  mesh.start(0);
+  EXPECT_TRUE(marks()) << "with nobody to say that the disk is not old";
 }
 
 TEST(RetryKey, ThatWaitsForASlowRestoreHoldsUpNoAlarm) {

@@ -74,7 +74,9 @@ bool CatchUp::may_yet_answer(Nanos patience) const {
 }
 
 // Such a disk does not know its holders, so the one that has not answered may be the last.
-bool CatchUp::awaits_a_list() const { return has_lost_some() && may_yet_answer(kLongestForALog); }
+bool CatchUp::awaits_a_list() const {
+  return (has_lost_some() || (has_forgotten() && answered_.empty())) && may_yet_answer(kLongestForALog);
+}
 
 bool CatchUp::is_under_way() const {
   return !context_.neighbours_asked || restorer_.is_fetching_stamps() || is_held_up() ||
