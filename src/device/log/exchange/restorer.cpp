@@ -21,7 +21,8 @@ void Restorer::note(const Statement& page) {
   const DeviceId holder = page.signer;
   const auto is_its = [&](const Task& task) { return task.holder == holder && !task.repair; };
   for (Task& task : tasks_) {
-    if (is_its(task)) task.held = task.held - page.covers(task.log);
+    // A disk that seems dead may only have stalled, so that takes nothing back.
+    if (is_its(task) && !page.no_room) task.held = task.held - page.covers(task.log);
   }
   for (const LogHolding& holding : page.logs) {
     if (holding.log.device != context_.self()) continue;
@@ -191,7 +192,7 @@ void Restorer::on_outcome(Tasks::iterator task, const Replicator::Outcome& outco
   }
   const DeviceId holder = task->holder;
   const Statement* said = outcome.by(holder);
-  if (said != nullptr && said->logs.size() == 1)
+  if (said != nullptr && !said->no_room && said->logs.size() == 1)
     task->held = task->held - (said->covers(task->log) - said->logs[0].held);
   if (fetching_ > 0) sources_.erase(holder);
   // A holder that takes back what it has said has failed, but one that was only tried has not.
