@@ -1,6 +1,7 @@
 """Publishes each reading of an archive to an MQTT broker. Usage: to_mqtt.py ARCHIVE CURSOR_FILE HOST [PORT]
 
 The cursor is saved once the broker has the message. A crash between the two repeats that one, under the same id.
+A later verdict on any event goes to mine/doubts/DEVICE, with the event's id.
 """
 
 import json
@@ -43,13 +44,14 @@ def save(cursor: str) -> None:
 
 
 for event in meshtime.events(archive, cursor_file.read_text() if cursor_file.exists() else None, follow=True):
-    if event["data"] is None and not event["urgent"]:
+    topic = "doubts" if event["kind"] != "event" else "alarms" if event["urgent"] else "readings"
+    if topic == "readings" and event["data"] is None:
         continue
-    message = {name: event[name] for name in ("id", "name", "label", "caution")}
+    message = {name: event[name] for name in ("id", "name", "label", "caution", "in_doubt")}
     message["reading"] = (event["data"] or b"").decode(errors="backslashreplace")
     for name in ("earliest_ns", "latest_ns"):  # As text, since they pass 2**53.
         message[name] = None if event[name] is None else str(event[name])
     # By number, as a name could hold a topic's wildcards.
-    broker.publish(f"mine/{'alarms' if event['urgent'] else 'readings'}/{event['device']}", json.dumps(message), qos=1)
+    broker.publish(f"mine/{topic}/{event['device']}", json.dumps(message), qos=1)
     taken.acquire()
     save(event["cursor"])

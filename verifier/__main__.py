@@ -46,7 +46,9 @@ def accusing_entries(stores: list[Store], roster: Roster) -> Iterator[Entry]:
 def with_accusations(verified: Verified, record: bytes, roster: Roster, flags: Accusations) -> Verified:
     device, stated = verified.issuer.device, verified.stamp.answer.interval
     if not (accusers := flags.accusers(device, stated)):
-        return verified
+        standing = sorted(flags.uncleared(device, stated))
+        caution = f"devices {standing} accused its device and never cleared it, so `meshtime verify` may doubt it"
+        return verified._replace(caution="; ".join(filter(None, [verified.caution, caution]))) if standing else verified
     survey = survey_for(read_entry(read_envelope(record)[2]), roster)
     caution = f"its device was accused, then or within a minute, by devices {sorted(accusers)}"
     return verified._replace(

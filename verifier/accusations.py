@@ -25,6 +25,7 @@ class Accusations:
         self._spans: dict[int, list[tuple[int, Bounds]]] = defaultdict(list)
         self._of_counters: dict[int, list[list[int]]] = defaultdict(list)
         self._raised: dict[tuple[Start, int], Bounds] = {}
+        self._standing: dict[tuple[Start, int], Bounds | None] = {}
         self._open: dict[tuple[Start, int], list[int]] = {}
         for entry in entries:
             for reader in (Reader(body) for kind, body in entry.notes if kind == ACCUSATION):
@@ -37,6 +38,10 @@ class Accusations:
 
     def _take(self, accuser: Start, accused: int, cleared: bool, when: Bounds | None) -> None:
         self.accused.add(accused)
+        if cleared:
+            self._standing.pop((accuser, accused), None)
+        else:
+            self._standing.setdefault((accuser, accused), when)
         since = self._raised.pop((accuser, accused), None) if cleared else when
         if when and since:
             self._spans[accused].append((accuser.device, Bounds(since.latest - FLAG_DELAY, when.earliest)))
@@ -54,6 +59,11 @@ class Accusations:
 
     def accusers(self, device: int, stated: Bounds | None) -> set[int]:
         return {accuser for accuser, span in self._spans[device] if stated and _overlap(span, stated)}
+
+    def uncleared(self, device: int, stated: Bounds | None) -> set[int]:
+        """Those whose flag may have stood then, as no journal here clears it."""
+        return {accuser.device for (accuser, accused), edges in self._standing.items()
+                if accused == device and not (stated and edges and stated.latest < edges.earliest - FLAG_DELAY)}
 
     def convict(self, device: int, stated: Bounds | None, survey: Survey, tolerated_faults: int) -> bool:
         """Whether one of those that accused it then was sound."""

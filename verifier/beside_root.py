@@ -31,10 +31,16 @@ def _times_accused(entries: list[Entry], device: int) -> list[list[int]]:
     return times
 
 
+def is_of_last_stamps(finding: Finding) -> bool:
+    """It says only that evidence is lacking, and changes no order, so it may lie beside any root."""
+    return finding.kind == "unwitnessed" and finding.detail.startswith(
+        "its device may have stopped before neighbours could check its clock again")
+
+
 def is_borne_out(finding: Finding, store: Store, roster: Roster) -> bool:
     """For a root of version 1. Raises Refused if it is not, and would change the order of events."""
     if finding.kind not in DOUBTS:
-        return False
+        return is_of_last_stamps(finding)
     if finding.kind == "disputed" and roster.devices[finding.device].revoked:
         return True
     entries = [read_entry(read_envelope(record)[2]) for _, record in store.records]

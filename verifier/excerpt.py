@@ -3,7 +3,7 @@
 from collections import defaultdict
 from hashlib import sha256
 
-from .beside_root import FORGED, is_borne_out
+from .beside_root import FORGED, is_borne_out, is_of_last_stamps
 from .manifest import BLIND_SPOTS, KINDS, LOSSES, OF_MINE, WHOLE_ARCHIVE, Finding, Manifest, Summary
 from .roster import read_roster
 from .store import Store
@@ -69,8 +69,8 @@ class Excerpt:
         self.may_be_sealed, self.overlooked = bool(reader.v(1)), reader.v((2**40 - 2) * first)
         text = reader.take(reader.left())
         added = Manifest(text).findings
-        require(text.startswith(NO_FINDINGS) and text.endswith(b"\n") and text.count(b"\n") == 2 + len(added) * first
-                and all(each.kind in KINDS for each in added), FORGED)
+        require(text.startswith(NO_FINDINGS) and text.endswith(b"\n") and text.count(b"\n") == 2 + len(added)
+                and all(each.kind in KINDS if first else is_of_last_stamps(each) for each in added), FORGED)
         added = [each for each in added if each.kind != "key"]
         self.on_its_word = [each for each in added if not is_borne_out(each, self.store, self.roster)]
         self.manifest.findings += added

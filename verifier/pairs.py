@@ -70,12 +70,18 @@ def _surround(readings: list[int], event: Event) -> bool:
     return last - first < 2 * DENSE_ROUND and first - DENSE_ROUND <= event.stamp.counter <= last + DENSE_ROUND
 
 
-def _possible(trails: list[Logged], entry: Entry, roster: Roster) -> list[Logged]:
-    """Without the links to devices that the entry's survey puts apart from its issuer, or else the newest."""
+def _possible(trails: list[Logged], entry: Entry, roster: Roster, needs_survey: bool) -> list[Logged]:
+    """Without the links that the entry's survey, or else the newest, does not allow. A vehicle is in no survey."""
     device, then = entry.issuer.device, survey_for(entry, roster)
     newest = Survey(roster, roster, roster.version)
-    apart = {other for other in {other for trail in trails for other, _ in trail.links}
-             if (then if then.links(device) and then.links(other) else newest).are_apart(device, other)}
+
+    def may_be_made_up(other: int) -> bool:
+        survey = then if then.links(device) and then.links(other) else newest
+        placed = all(survey.links(each) or each < len(roster.devices) and roster.devices[each].flags & VEHICLE
+                     for each in (device, other))
+        return survey.are_apart(device, other) or needs_survey and roster.terms.tolerated_faults > 0 and not placed
+
+    apart = set(filter(may_be_made_up, {other for trail in trails for other, _ in trail.links}))
     return [trail._replace(links={tag: link for tag, link in trail.links.items() if tag[0] not in apart})
             for trail in trails]
 
@@ -83,13 +89,14 @@ def _possible(trails: list[Logged], entry: Entry, roster: Roster) -> list[Logged
 class Pairs:
     """Compares events as tightly as the trails in some soundly signed entries prove."""
 
-    def __init__(self, roster: Roster, entries: Iterable[Entry] = (), every_link: bool = False) -> None:
+    def __init__(self, roster: Roster, entries: Iterable[Entry] = (), version: int = 6) -> None:
+        """By the rules of that version of a bundle."""
         self._roster, self._terms = roster, roster.terms
         self._trails: dict[Round, dict[Tag, Logged]] = defaultdict(dict)
         disputed = set()
         for entry in entries:
             logged = logged_in(entry, freedom(self._terms, True, False).slope)
-            for trail in logged if every_link else _possible(logged, entry, roster):
+            for trail in logged if version < 5 else _possible(logged, entry, roster, version > 5):
                 name = trail.time, trail.moment is None
                 if self._trails[name].setdefault(trail.tag, trail) != trail:
                     disputed.add((name, trail.tag))

@@ -76,7 +76,7 @@ class Timeline:
     def __init__(self, events: list[Event], roster: Roster, zone: str, version: int,
                  journals: Iterable[Entry] = ()) -> None:
         """By the rules of that version of a bundle. Only in version 4 do its claims rest on the journals' trails."""
-        self._terms, with_trails = roster.terms, Pairs(roster, journals, every_link=version < 5)
+        self._terms, with_trails = roster.terms, Pairs(roster, journals, version)
         pairs = with_trails if version == 4 else Pairs(roster, ())
         self._events = in_order(events, with_trails)
         self._numbers = [number for number, event in enumerate(self._events, 1) if not event.doubt]

@@ -117,6 +117,7 @@ int export_span(const Archive& archive, const Selection& selection, const Argume
   const Excerpted made = write_excerpt(archive, selection, out.path(), jobs_of(arguments));
   const int code = warn_of_missing(made.missing, *archive.roster(), arguments.json());
   if (made.records == 0) throw NotProven("the archive holds no record in that span");
+  warn_if_guessable(made);
   if (arguments.json()) {
     print(Json::object()
               .set("records", made.records)

@@ -158,6 +158,11 @@ Facts selection_facts(const Selection& selection, const Roster& roster) {
       {"Devices", selection.devices.empty() ? "all" : "only " + describe_devices(roster, selection.devices)}};
 }
 
+void warn_if_guessable(const Excerpted& excerpt) {
+  if (excerpt.is_guessable)
+    warn("the excerpt hides findings about other times or devices, but its root has no salt, so its reader can confirm a guess at one");
+}
+
 std::string describe_origin(const Excerpted& excerpt) {
   if (excerpt.cut.sealed != true && !excerpt.passed_over.empty())
     return to_hex(root_of(excerpt.cut.manifest)) + ", which is not sealed: " + excerpt.passed_over;

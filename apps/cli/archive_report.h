@@ -26,6 +26,7 @@ Json with_witnessing(Json json, const inquiry::Witnessing& witnessing);
 Facts selection_facts(const inquiry::Selection& selection, const Roster& roster);
 /// The root that it was cut from, and whether anybody can have recorded that.
 std::string describe_origin(const inquiry::Excerpted& excerpt);
+void warn_if_guessable(const inquiry::Excerpted& excerpt);
 /// Its authority, and its root or seals with their countersignatures.
 Facts custody_facts(const inquiry::Archive& archive);
 

@@ -65,6 +65,7 @@ int run_bundle(const Arguments& arguments) {
   for (const auto& [name, text] : made.files) put(draft.path() / name, bytes_of(text));
   put_verifier(draft.path() / kVerifierFolder);
   publish(draft.path(), out);
+  warn_if_guessable(excerpt);
   // What is wrong with the archive's seals does not show in the excerpt.
   for (const Finding& finding : excerpt.missing) {
     if (finding.log != kWholeArchive ||

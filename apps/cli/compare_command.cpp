@@ -36,6 +36,7 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
   if (!timed.problems.empty()) throw NotProven(timed.problems[0]);
   party.judgement = exhibits.judge(party.record);
   party.judgement.add(timed.of_notes.caution, false);
+  party.judgement.in_doubt = party.judgement.in_doubt || exhibits.may_lack_flags(party.record);
   party.signers = std::move(timed.signers);
   party.timing = std::move(timed.timing);
   party.timing.witnessing = witnessing_of(party.record.stamp().answer, party.record.corroboration);

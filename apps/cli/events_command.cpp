@@ -14,8 +14,9 @@
 #include "inquiry/intake/retirement.h"
 #include "mirror/bookmarks.h"
 #include "output.h"
-#include "stream/doubts.h"
+#include "stream/docket.h"
 #include "stream/first_tries.h"
+#include "stream/told.h"
 
 namespace meshtime::cli {
 namespace {
@@ -27,8 +28,19 @@ constexpr int kStalledMs = 1000;
 constexpr Nanos kWaitForArchive = 30 * kSecond;
 /// The archive is judged for no more than one part in this many of the time.
 constexpr Nanos kJudgingShare = 5;
+/// At its start a follower waits this long for the verdicts on what is already there.
+constexpr std::chrono::seconds kWaitForVerdicts(10);
+/// After its first judgement, it leaves the other cores to the mirror.
+constexpr std::size_t kJudgingThreads = 2;
+/// In a cursor, before `Told::sum`.
+constexpr char kSumMark = '_';
 
-Position start_of(const Arguments& arguments, const inquiry::Archive& archive) {
+struct Start {
+  Position position;
+  std::optional<std::uint64_t> told = 0;
+};
+
+Start start_of(const Arguments& arguments, const inquiry::Archive& archive) {
   if (archive.excerpt() || !archive.snapshot()->exists) {
     throw BadInput(
         archive.path().string() +
@@ -37,10 +49,12 @@ Position start_of(const Arguments& arguments, const inquiry::Archive& archive) {
   if (!arguments.has("--after")) return {};
   std::string text;
   std::istringstream(arguments.text("--after")) >> text;
-  if (text == "end") return {archive.snapshot()->cursor()};
-  const auto position = parse_position(text);
-  if (!position) throw BadInput("--after takes the `cursor` of an earlier line, or `end`");
-  return *position;
+  if (text == "end") return {{archive.snapshot()->cursor()}, std::nullopt};
+  const std::size_t mark = text.find(kSumMark);
+  const auto position = parse_position(text.substr(0, mark));
+  const auto told = parse_number<std::uint64_t>(mark == std::string::npos ? "0" : text.substr(mark + 1));
+  if (!position || !told) throw BadInput("--after takes the `cursor` of an earlier line, or `end`");
+  return {*position, told};
 }
 
 class Follower {
@@ -49,7 +63,7 @@ class Follower {
       : arguments_(arguments),
         threads_(jobs_of(arguments)),
         archive_(open_archive(arguments, "ARCHIVE")),
-        position_(start_of(arguments, archive_)) {}
+        start_(start_of(arguments, archive_)) {}
 
   /// False at the end.
   bool tell_next() {
@@ -66,47 +80,47 @@ class Follower {
                        batch.skipped, to_string(position_)));
       is_whole_ = false;
     }
-    const auto [firsts, rivals] = tries_.take(batch);
+    const auto [firsts, rivals] = tries_.value().take(batch);
     for (Arrived& each : std::span(batch.stamps).subspan(position_.within.count)) {
-      position_ = each.position;
+      docket_.judge(each, archive_.roster());
       if (const auto first = firsts.find(each.id); first != firsts.end()) {
-        tell_news(line_of("try", each).set("event", to_string(first->second)));
-      } else {
-        for (auto [rival, end] = rivals.equal_range(each.id); rival != end; ++rival)
-          heed_rival(archive_, *covers_, rival->second, each);
-        each.is_fork ? tell_news(line_of("fork", each)) : print(line_of("event", each));
+        tell_try(each, first->second);
+        continue;
       }
+      position_ = each.position;
+      if (each.signature && each.verdict.in_doubt && !each.is_fork && !wants_news_) told_.add(each.id, each.count);
+      heed_other_tries(each, rivals);
+      if (wants_news_ || !each.is_fork) print(line_of(each.is_fork ? "fork" : "event", each));
     }
     position_ = {batch.end};
     return true;
   }
 
-  void tell_doubts(Doubts doubts) {
-    for (const auto& [id, caution] : doubted_) {
-      if (!doubts.contains(id)) print(head_of("cleared", id));
-    }
-    for (const auto& [id, caution] : doubts) {
-      if (!doubted_.contains(id)) print(head_of("doubt", id).set("caution", caution));
-    }
-    doubted_ = std::move(doubts);
-  }
-
   int run_to_the_end() {
+    begin_judging();
+    is_whole_ = take_judgement();
     while (tell_next()) flush();
-    if (arguments_.has("--news")) tell_doubts(find_doubts(archive_, threads_));
+    tell_doubts();
     flush();
     return is_whole_ ? kYes : kNo;
   }
 
   /// Until its reader has gone.
-  int follow() {
+  [[noreturn]] void follow() {
+    begin_judging();
+    if (position_.after != archive_.snapshot()->cursor()) judging_.wait_for(kWaitForVerdicts);
     for (pollfd reader{.fd = STDOUT_FILENO}; reader.revents == 0; poll(&reader, 1, kLookEveryMs)) {
+      const bool is_done = judging_.valid() && judging_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+      const bool is_judged = is_done && take_judgement();
       refresh();
       while (tell_next()) flush();
-      if (arguments_.has("--news")) keep_judging();
+      if (is_judged) tell_doubts();
       flush();
+      if (!judging_.valid() && host_now() >= judge_at_ && judged_ != state()) begin_judging();
     }
-    return kYes;
+    // A judgement may have minutes to go, and its catalogue outlasts a kill.
+    tries_.reset();
+    std::_Exit(kYes);
   }
 
  private:
@@ -139,9 +153,9 @@ class Follower {
         continue;
       // Whoever has a later cursor has been told, or has asked only for what is new.
       const auto lack = inquiry::lack_behind(source, archive_.sources());
-      if (lack && lack->count < start_ && std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
+      if (lack && lack->count < start_.position.after.count && std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
         continue;
-      if (told_.insert(source.name + (lack ? lack->places : source.problem)).second)
+      if (warned_.insert(source.name + (lack ? lack->places : source.problem)).second)
         warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
       is_whole_ = false;
     }
@@ -155,13 +169,13 @@ class Follower {
     if (archive_.has_old_volumes())
       losses.emplace_back("its migration has not ended. Run `meshtime segments mend`");
     for (const std::string& loss : losses) {
-      if (told_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
+      if (warned_.insert(loss).second) warn("the archive is damaged, so events may be left out: " + loss);
       is_whole_ = false;
     }
     // Nothing shows which entries of a damaged file were given, so their later arrivals count too.
     const auto is_damaged = [](const auto& each) { return each->health().damaged; };
     if (losses.empty() && std::ranges::any_of(archive_.snapshot()->segments, is_damaged) &&
-        told_.emplace("a damaged file").second)
+        warned_.emplace("a damaged file").second)
       warn("the archive has a damaged file, so events may come again. Pass over the ids that you have");
     if (std::exchange(has_new_sources_, false)) tell_of_sources();
     const std::uint64_t scars = mirror::scars_of(*archive_.snapshot());
@@ -180,41 +194,105 @@ class Follower {
     position_.within = {};
   }
 
-  /// On another thread, so that events do not wait for it.
-  void keep_judging() {
-    if (judging_.valid() && judging_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
-      Doubts doubts = judging_.get();
-      refresh();
-      while (tell_next()) flush();
-      tell_doubts(std::move(doubts));
-      judge_at_ = host_now() + kSecond + (host_now() - judge_at_) * (kJudgingShare - 1);
-    }
-    const auto state = std::pair(position_.after, archive_.roster()->head());
-    if (judging_.valid() || host_now() < judge_at_ || std::exchange(judged_, state) == state) return;
-    judge_at_ = host_now();
-    judging_ = std::async(std::launch::async,
-                          [this] { return find_doubts(open_archive(arguments_, "ARCHIVE"), threads_); });
+  [[nodiscard]] std::pair<archive::Cursor, Digest> state() const {
+    return {archive_.snapshot()->cursor(), archive_.roster()->head()};
   }
 
-  [[nodiscard]] Json head_of(std::string_view kind, const StampId& id) const {
-    return Json::object().set("kind", kind).set("cursor", to_string(position_)).set("id", to_string(id));
+  /// On another thread, so that events need not wait for it.
+  void begin_judging() {
+    const std::size_t threads = judged_ ? std::min(threads_, kJudgingThreads) : threads_;
+    judged_ = state();
+    judge_at_ = host_now();
+    judging_ = std::async(std::launch::async,
+                          [this, threads] { return Docket(open_archive(arguments_, "ARCHIVE"), threads); });
+  }
+
+  /// False if it failed.
+  bool take_judgement() {
+    judging_.wait();
+    judge_at_ = host_now() + kSecond + (host_now() - judge_at_) * (kJudgingShare - 1);
+    try {
+      docket_ = judging_.get();
+      return true;
+    } catch (const std::runtime_error& error) {
+      if (warned_.emplace(error.what()).second)
+        warn(fmt::format("the archive cannot be judged, so doubts may be left out: {}", error.what()));
+      judged_.emplace();
+      return false;
+    }
+  }
+
+  /// An event may have come under a later try, as the first to arrive stands for it.
+  void heed_other_tries(Arrived& event, const std::multimap<StampId, StampId>& rivals) {
+    const bool was_in_doubt = event.verdict.in_doubt;
+    if (const auto earlier = docket_.earlier_try(event.id); earlier && event.is_judged) {
+      heed_rival(archive_, *covers_, *earlier, event);
+    } else if (!event.is_judged || event.verdict.caution.find("its try ") == std::string::npos) {
+      for (auto [rival, end] = rivals.equal_range(event.id); rival != end; ++rival)
+        heed_rival(archive_, *covers_, rival->second, event);
+    }
+    if (event.verdict.in_doubt && !was_in_doubt) retried_.insert(event.id);
+  }
+
+  void tell_try(const Arrived& again, const StampId& event) {
+    // With news, the line of the try itself moves the cursor on.
+    if (!wants_news_) position_ = again.position;
+    if (auto given = retried_.contains(event) || told_.ids().contains(event) ? std::nullopt : judged(event);
+        given && !given->verdict.in_doubt) {
+      heed_rival(archive_, *covers_, again.id, *given);
+      if (given->verdict.in_doubt && retried_.insert(event).second) print(news_of("doubt", *given));
+    }
+    position_ = again.position;
+    if (wants_news_) print(line_of("try", again).set("event", to_string(event)));
+  }
+
+  std::optional<Arrived> judged(const StampId& id) {
+    std::optional<Arrived> stamp = look_up(archive_, *covers_, id);
+    if (stamp) docket_.judge(*stamp, archive_.roster());
+    return stamp;
+  }
+
+  /// Once all events are told.
+  void tell_doubts() {
+    if (docket_.roster_head() != archive_.roster()->head()) return;
+    std::set<StampId> standing = docket_.doubted();
+    if (docket_.covers(position_.after.count + 1))
+      std::erase_if(standing, [&](const StampId& id) { return !look_up(archive_, *covers_, id); });
+    told_.take_over(standing);
+    for (const auto& [id, count] : std::map(told_.ids())) {
+      if (standing.contains(id) || !docket_.covers(count)) continue;
+      told_.remove(id);
+      const auto event = retried_.contains(id) || docket_.earlier_try(id) ? std::nullopt : judged(id);
+      if (event && !event->verdict.in_doubt) print(news_of("cleared", *event));
+    }
+    for (const StampId& id : standing) {
+      if (told_.ids().contains(id)) continue;
+      told_.add(id, 0);
+      if (const auto event = judged(id); event && event->verdict.in_doubt) print(news_of("doubt", *event));
+    }
   }
 
   [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each) const {
     const Stamp& stamp = each.stamp;
-    Json line = with_cargo(head_of(kind, each.id), stamp.data, stamp.urgent);
+    const std::string cursor = to_string(position_) + (told_.sum() == 0 ? "" : kSumMark + std::to_string(told_.sum()));
+    Json line = with_cargo(Json::object().set("kind", kind).set("cursor", cursor).set("id", to_string(each.id)),
+                           stamp.data, stamp.urgent);
     line.set("label", stamp.label)
         .set("digest", to_hex(stamp.digest))
         .set("device", each.issuer)
-        .set("name", archive_.roster()->entry(each.issuer).value_or(RosterEntry{}).name)
-        .set("caution", each.caution)
-        .set("in_doubt", each.in_doubt)
+        .set("name", inquiry::issuer_name(*each.entry, *archive_.roster()))
+        .set("caution", each.verdict.caution)
+        .set("in_doubt", each.verdict.in_doubt)
+        .set("judged", each.is_judged)
         .take_fields(to_json(stamp.answer));
     return line;
   }
 
-  void tell_news(const Json& line) {
-    if (arguments_.has("--news")) print(line);
+  /// A consumer that takes every line for an event finds each field, but no reading or alarm to act on again.
+  [[nodiscard]] Json news_of(std::string_view kind, Arrived event) const {
+    event.stamp.data.reset();
+    event.stamp.urgent = false;
+    return line_of(kind, event);
   }
 
   const Arguments& arguments_;
@@ -222,18 +300,21 @@ class Follower {
   inquiry::Archive archive_;
   std::unique_ptr<inquiry::CoverBook> covers_ = std::make_unique<inquiry::CoverBook>(archive_);
   std::string lines_;
-  Position position_;
-  std::uint64_t start_ = position_.after.count;
-  FirstTries tries_{archive_, position_.after, threads_};
+  Start start_;
+  bool wants_news_ = arguments_.has("--news");
+  Position position_ = start_.position;
+  std::optional<FirstTries> tries_{std::in_place, archive_, position_.after, threads_};
   bool is_whole_ = true;
-  std::set<std::string> told_;
+  std::set<std::string> warned_;
   std::uint64_t scars_ = 0;
   bool has_new_sources_ = true;
 
-  Doubts doubted_;
-  std::pair<archive::Cursor, Digest> judged_;
+  Docket docket_;
+  Told told_{wants_news_ ? 0 : start_.told};
+  std::set<StampId> retried_;  ///< In doubt only because another try of the event may have come first.
+  std::optional<std::pair<archive::Cursor, Digest>> judged_;
   HostTime judge_at_;  ///< While it is judging, when that began.
-  std::future<Doubts> judging_;
+  std::future<Docket> judging_;
 };
 
 /// A mirror that was started at the same time makes its archive only once a gateway has answered.
@@ -249,7 +330,8 @@ void await_archive(const std::filesystem::path& path) {
 int run_events(const Arguments& arguments) try {
   if (arguments.has("--follow")) await_archive(arguments.text("ARCHIVE"));
   Follower follower(arguments);
-  return arguments.has("--follow") ? follower.follow() : follower.run_to_the_end();
+  if (arguments.has("--follow")) follower.follow();
+  return follower.run_to_the_end();
 } catch (const archive::UnknownCursor& error) {
   throw BadInput(error.what());
 }
@@ -258,12 +340,12 @@ int run_events(const Arguments& arguments) try {
 
 void add_events_command(Commands& commands) {
   commands.push_back(
-      {"events", "Print each event of an archive once, as a line of JSON, in the order of arrival",
+      {"events", "Print each event of an archive once as a line of JSON, in the order of arrival, and any later doubt",
        with_trust(
            {archive_parameter(),
             {"--after", Parameter::optional, "The cursor of the last line that was dealt with, or `end`"},
             {"--follow", Parameter::flag, "Go on as more arrive"},
-            {"--news", Parameter::flag, "Also print later news of events: doubts, other tries and forks"},
+            {"--news", Parameter::flag, "Also print other tries and forks, and every doubt that stands"},
             jobs_parameter()}),
        run_events});
 }

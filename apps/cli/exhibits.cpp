@@ -46,7 +46,7 @@ Interval<MeshTime> span_around(const VerifiedRecord& record, Nanos within, const
 }
 
 /// Whether the archive has lost something in which a neighbour may have accused the issuer.
-bool may_lack_flags(const VerifiedRecord& record, const inquiry::Judge& judge) {
+bool has_lost_journals(const VerifiedRecord& record, const inquiry::Judge& judge) {
   const inquiry::Archive& archive = judge.archive();
   if (archive.excerpt()) return false;
   const archive::SnapshotPtr files = archive.snapshot();
@@ -62,6 +62,19 @@ bool may_lack_flags(const VerifiedRecord& record, const inquiry::Judge& judge) {
     return std::ranges::any_of(dossier.findings(), [](const inquiry::Finding& each) {
       return inquiry::is_loss(each.kind) && (each.log.boot == 0 || each.log.stream != Stream::stamps);
     });
+  });
+}
+
+/// Were the issuer faulty, all its neighbours would be sound, so one whose journal is whole for that time is
+/// enough.
+bool was_watched(const VerifiedRecord& record, const inquiry::Judge& judge) {
+  const LogId& log = record.entry.log;
+  const inquiry::When when = inquiry::occasion_of(record.entry).stated;
+  return std::ranges::any_of(judge.flags().hearers({log.device, log.boot}), [&](DeviceId watcher) {
+    return std::ranges::any_of(inquiry::vigils_by(watcher, {log.device}, judge.archive(), judge.covers(), nullptr),
+                               [&](const inquiry::Vigil& vigil) {
+                                 return vigil.watched.boot == log.boot && vigil.spans(when, inquiry::kFlagDelay);
+                               });
   });
 }
 
@@ -243,7 +256,7 @@ inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
     judgement.add(dispute, !dispute.empty());
     judgement.add(record.corroboration.lateness(), false);
   }
-  if (judge_ && !judgement.in_doubt && may_lack_flags(record, *judge_))
+  if (!judgement.in_doubt && may_lack_flags(record))
     judgement.add("the archive is damaged, so a flag on its issuer may be missing: see `meshtime audit`",
                   false);
   const inquiry::Whereabouts whereabouts(*roster_, record.entry.log.device);
@@ -272,6 +285,10 @@ Answer Exhibits::best_answer(const VerifiedRecord& record) const {
 
 std::string Exhibits::place(const VerifiedRecord& record) const {
   return inquiry::place_of(record.entry, best_answer(record), *roster_);
+}
+
+bool Exhibits::may_lack_flags(const VerifiedRecord& record) const {
+  return judge_ && has_lost_journals(record, *judge_) && !was_watched(record, *judge_);
 }
 
 bool Exhibits::checks_flags() const { return judge_ && judge_->knows_of_flags(); }

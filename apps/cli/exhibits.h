@@ -69,6 +69,8 @@ class Exhibits {
   [[nodiscard]] Timed time(const VerifiedRecord& record, const std::vector<Bytes>& more = {}) const;
   /// Where its device was then.
   [[nodiscard]] std::string place(const VerifiedRecord& record) const;
+  /// Whether damage to the archive may hide an accusation that would put it in doubt.
+  [[nodiscard]] bool may_lack_flags(const VerifiedRecord& record) const;
   /// False with no archive, or one with no journal in it.
   [[nodiscard]] bool checks_flags() const;
   /// Rows for any caution, and for flags that were not checked.

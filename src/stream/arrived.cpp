@@ -13,30 +13,33 @@ namespace meshtime::stream {
 namespace {
 
 std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Roster& roster,
-                               const inquiry::CoverBook& covers) {
+                               const inquiry::CoverBook& covers, std::optional<std::size_t> only = {}) {
   std::vector<Arrived> stamps;
   std::optional<SignatureCheck> signature;
-  for (const Stamp& stamp : entry.stamps) {
-    Arrived& each = stamps.emplace_back(Arrived{.id = {entry.log, entry.seq, stamps.size()},
+  const auto shared = std::make_shared<const Entry>(entry);
+  for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
+    if (only.value_or(index) != index) continue;
+    Arrived& each = stamps.emplace_back(Arrived{.id = {entry.log, entry.seq, index},
                                                 .issuer = inquiry::issuer_now(entry, roster),
-                                                .stamp = stamp});
+                                                .stamp = entry.stamps[index], .entry = shared});
     const auto capture = capture_of(entry, each.id.index);
     each.start = capture ? capture->boot : entry.log.boot;
     try {
       if (!signature) signature = covers.check_entry(verifier, entry);
       verifier.check_stamp(entry, each.id.index);
-      each.in_doubt = signature->disowned;
-      each.caution = signature->disowned ? describe_disowned(entry.log.device) : signature->caution;
+      each.signature = signature;
     } catch (const NotProven& failure) {
       each.stamp.answer = {};
-      each.caution = failure.what();
-      each.in_doubt = true;
+      each.verdict.add(failure.what(), true);
     }
   }
-  for (const auto& [name, id] : signature ? keyed_stamps(entry) : std::vector<KeyedStamp>())
-    stamps[id.index].names.push_back(name);
+  for (const auto& [name, id] : signature ? keyed_stamps(entry) : std::vector<KeyedStamp>()) {
+    if (only.value_or(id.index) == id.index) stamps[only ? 0 : id.index].names.push_back(name);
+  }
   return stamps;
 }
+
+bool is_sound(const Arrived& stamp) { return stamp.signature && !stamp.signature->disowned; }
 
 /// An entry may arrive again, once its segment is retired or has lost it. It counts in the first file that
 /// has it.
@@ -119,6 +122,7 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
       const std::size_t done = stamp.id.index + 1;
       stamp.position =
           done == entries[each].size() ? Position{cursor} : Position{batch.end, {done, cursor.salt}};
+      stamp.count = cursor.count;
       stamp.is_fork = key != entry_key(stamp.id.log, stamp.id.seq);
       batch.stamps.push_back(std::move(stamp));
     }
@@ -137,6 +141,13 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
   return batch;
 }
 
+std::optional<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& id) {
+  const auto entry = archive.volume(id.log.device).entry(id.log, id.seq);
+  if (!entry || id.index >= entry->stamps.size()) return std::nullopt;
+  Verifier verifier(archive.roster());
+  return stamps_of(*entry, verifier, *archive.roster(), covers, id.index).at(0);
+}
+
 void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& rival,
                 Arrived& event) {
   if (rival.log == event.id.log && rival >= event.id) return;
@@ -146,17 +157,17 @@ void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& cover
   if (const auto entry = theirs.entry(rival.log, rival.seq)) {
     Verifier verifier(archive.roster());
     const auto stamp_at = [&](const Entry& each, std::size_t index) {
-      return stamps_of(each, verifier, *archive.roster(), covers).at(index);
+      return stamps_of(each, verifier, *archive.roster(), covers, index).at(0);
     };
     if (rival.index >= entry->stamps.size()) return;
     const Arrived other = stamp_at(*entry, rival.index);
-    if (other.in_doubt || other.issuer != event.issuer ||
+    if (!is_sound(other) || other.issuer != event.issuer ||
         std::ranges::find_first_of(other.names, event.names) == other.names.end())
       return;
     archive::Volume ours = archive.volume(event.id.log.device);
     inquiry::StartOrder starts(
         {{rival.log, &theirs}, {event.id.log, &ours}},
-        [&](const Entry& each, std::size_t index) { return !stamp_at(each, index).in_doubt; });
+        [&](const Entry& each, std::size_t index) { return is_sound(stamp_at(each, index)); });
     if (came_first(other, event, starts)) {
       how = " came first";
     } else if (other.start != event.start && !came_first(event, other, starts)) {
@@ -165,8 +176,7 @@ void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& cover
       return;
     }
   }
-  event.in_doubt = event.in_doubt || event.start == event.id.log.boot;
-  event.caution += (event.caution.empty() ? "its try " : "; its try ") + to_string(rival) + how;
+  event.verdict.add("its try " + to_string(rival) + how, event.start == event.id.log.boot);
 }
 
 }  // namespace meshtime::stream

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "device/record/tries.h"
-#include "inquiry/judge/covers.h"
+#include "inquiry/judge/judge.h"
 #include "stream/position.h"
 
 namespace meshtime::stream {
@@ -12,8 +12,11 @@ struct Arrived {
   StampId id;
   DeviceId issuer = 0;  ///< See `issuer_now`.
   Stamp stamp;          ///< Its answer is empty if its evidence does not bear that out.
-  std::string caution;
-  bool in_doubt = false;
+  std::shared_ptr<const Entry> entry;
+  std::optional<SignatureCheck> signature;  ///< Absent unless the stamp verifies.
+  inquiry::Judgement verdict;               ///< Why it does not; or else see `Docket::judge`.
+  bool is_judged = false;                   ///< By an archive that held it.
+  std::uint64_t count = 0;                  ///< Of its arrival. Zero if it was looked up.
   BootId start = 0;              ///< That in which it was made, or the earlier one whose capture it signs.
   bool is_fork = false;          ///< Another entry came first under the same id.
   std::vector<EventName> names;  ///< By its retry keys, if it is soundly signed.
@@ -33,6 +36,9 @@ enum class Entries : std::uint8_t { all, with_keys };
 /// Some thousands at most. Throws archive::UnknownCursor.
 Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads,
                  const inquiry::CoverBook& covers, Entries wanted = Entries::all);
+
+/// Absent unless the archive holds it.
+std::optional<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& id);
 
 /// Cautions an event if `rival`, another try of it, is proven earlier or is not in the archive.
 void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& rival,

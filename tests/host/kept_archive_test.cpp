@@ -266,6 +266,19 @@ TEST_F(KeptArchiveTest, AGatewayThatIsRenumberedKnowsItsArchiveByItsKey) {
   EXPECT_EQ(folder.read(claim), own);
 }
 
+TEST_F(KeptArchiveTest, AReceiptWithNoEntryTakesNoRoomFromItsIssuer) {
+  ArchiveBatch batch{.log = first().log};
+  for (const Seq seq : {Seq{0}, Seq{kStamps}}) {
+    Receipt receipt{.log = batch.log, .seq = seq, .holder = 3};
+    receipt.signature = ed25519().sign(test_key(3), signed_bytes(receipt));
+    batch.rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
+  }
+  ASSERT_EQ(held(batch), kStamps);
+  std::vector<Seq> kept_for;
+  inquiry::Archive(path).volume(2).walk(batch.log, {.on_receipt = [&](const Receipt& each) { kept_for.push_back(each.seq); }});
+  EXPECT_THAT(kept_for, testing::ElementsAre(0));
+}
+
 TEST_F(KeptArchiveTest, TwoGatewaysNeverSpeakForOneArchive) {
   const auto other = [&] { return KeptArchive(path, roster(), 1, inquiry::taken_now("gateway", "other")); };
   EXPECT_THAT(other, testing::ThrowsMessage<std::runtime_error>(HasSubstr("archive of gateway 0")));

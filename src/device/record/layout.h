@@ -12,13 +12,13 @@ namespace meshtime {
 
 /// The first byte of a key.
 enum class Table : std::uint8_t {
-  forgetful = 'A',  ///< One row. See device/log/keys/try_finder.h.
   blobs = 'B',
   checkpoints = 'C',
   entries = 'E',   ///< Each entry, followed by its receipts.
   refilled = 'F',  ///< A row for each log of the device's own stamps that its disk had lost, and got back.
   index = 'I',
   keeper = 'K',
+  forgetful = 'M',  ///< One row. See device/log/keys/try_finder.h.
   owner = 'O',        ///< One row: the device whose disk this is, as a `u32`.
   erased_keys = 'Q',  ///< Only version 0.4 wrote these.
   retries = 'R',

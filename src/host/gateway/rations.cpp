@@ -20,6 +20,12 @@ void drop_spare_receipts(archive::Items& items, const archive::SnapshotPtr& arch
   const auto receipt_in = [](const archive::Item& item) {
     return parse_place(item.key) && item.blobs.empty() ? decode_receipt(item.value) : std::nullopt;
   };
+  std::set<std::pair<LogId, Seq>> with_entries;
+  const auto note_entry = [&](const archive::Item& item) {
+    if (const auto place = parse_place(item.key); place && place->kind != RowPlace::Kind::receipt)
+      with_entries.emplace(place->log, place->seq);
+  };
+  std::ranges::for_each(items, note_entry);
   std::erase_if(items, [&](const archive::Item& item) {
     const auto receipt = receipt_in(item);
     if (!receipt) return false;
@@ -28,9 +34,11 @@ void drop_spare_receipts(archive::Items& items, const archive::SnapshotPtr& arch
     archive::Volume& volume = volumes.try_emplace(log.device, archive, log.device).first->second;
     for (const archive::Item& old :
          is_new ? volume.items(keys_under(place_key(log, receipt->seq), SIZE_MAX)) : archive::Items()) {
+      note_entry(old);
       if (const auto held = receipt_in(old))
         place->second[{held->holder, dates_its_entry(*held)}].insert(to_hex(old.key));
     }
+    if (!with_entries.contains(place->first)) return true;
     std::set<std::string>& keys = place->second[{receipt->holder, dates_its_entry(*receipt)}];
     if (keys.size() < kMostReceipts) keys.insert(to_hex(item.key));
     return !keys.contains(to_hex(item.key));

@@ -6,8 +6,8 @@
 
 namespace meshtime {
 
-/// Takes out the receipts of a holder that has several for that place already, as they count against the
-/// issuer.
+/// Receipts count against the issuer, who signs no part of them. So this takes out those for a place with no
+/// entry, which come again with it, and those of a holder that has several there already.
 void drop_spare_receipts(archive::Items& items, const archive::SnapshotPtr& archive);
 
 /// Lets a trickle of alarms past a device's quota.

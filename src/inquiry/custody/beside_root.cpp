@@ -3,6 +3,7 @@
 #include "common/base/wide.h"
 #include "device/record/accusation.h"
 #include "inquiry/judge/flags.h"
+#include "inquiry/judge/last_stamps.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -35,6 +36,8 @@ std::vector<Interval<MeshTime>> times_accused(Rows& excerpt, DeviceId device) {
 }  // namespace
 
 Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster) {
+  // It says only that evidence is lacking, and changes no order.
+  if (is_of_last_stamps(finding)) return Backing::evidence;
   if (!casts_doubt(finding.kind)) return Backing::word;
   if (finding.kind == FindingKind::disputed &&
       roster.entry(finding.log.device).value_or(RosterEntry{}).revoked)

@@ -14,7 +14,7 @@ enum class Backing : std::uint8_t {
   forged,
 };
 
-/// For a finding beside a root of version 1. No release put one beside any other.
+/// For a finding beside a root of version 1. Only one of last stamps is put beside any other.
 Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster);
 
 }  // namespace meshtime::inquiry

@@ -212,15 +212,16 @@ bool owns_up_to(const Manifest& manifest, const Finding& finding) {
   });
 }
 
-/// The releases that wrote version 1 had looser rules, so the excerpt has it beside such a manifest.
+/// The releases that wrote version 1 had looser rules, and so had 0.6 for last stamps, so the excerpt has it
+/// beside such a manifest.
 bool is_new_to(const Manifest& manifest, const Finding& finding) {
-  return manifest.version == 1 && !owns_up_to(manifest, finding);
+  return (manifest.version == 1 || is_of_last_stamps(finding)) && !owns_up_to(manifest, finding);
 }
 
 /// What an earlier release did not look for is no lie, and readers say that such a root cannot show it.
 bool looked_for(const Manifest& manifest, const Finding& finding) {
   const FindingKind kind = finding.kind;
-  return !is_of_last_stamps(finding) && manifest.version > (is_blind_spot(kind)                ? 2
+  return manifest.version > (is_blind_spot(kind)                ? 2
                                                             : kind == FindingKind::unwitnessed ? 1
                                                                                                : 0);
 }
@@ -250,7 +251,7 @@ bool lacks_evidence(const Manifest& sealed, const Finding& finding, const Manife
   const bool by_dates = finding.kind == FindingKind::key ||
                         (finding.kind == FindingKind::unwitnessed && roster.version() > 1) ||
                         (finding.kind == FindingKind::disputed && is_revoked(roster, roster, device));
-  if (sealed.version < 3 && by_dates) return false;
+  if ((sealed.version < 3 && by_dates) || is_of_last_stamps(finding)) return false;
   return finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike);
 }
 
@@ -389,6 +390,19 @@ void tell_of_retired(const Archive& archive, const std::vector<Interval<MeshTime
                      .when = when.earliest <= when.latest ? when : kAllTime});
 }
 
+bool hides_unsalted_findings(const Manifest& manifest, const Shown& shown) {
+  const auto is_hidden = [&](const Statement& each) {
+    const bool is_salted = each.line.find(' ') < each.line.find('\t');
+    return !is_salted && each.finding && !shown.finding(*each.finding);
+  };
+  return std::ranges::any_of(manifest.shares, [&](const auto& each) {
+    return std::ranges::any_of(each.second.statements, is_hidden) ||
+           std::ranges::any_of(each.second.pages, [&](const Page& page) {
+             return !page.content->secret && !std::ranges::all_of(page.content->findings, shown.finding);
+           });
+  });
+}
+
 Shown shown_with(const Selection& selection, std::map<DeviceId, std::vector<LogSpan>>& spans,
                  const Readings& readings) {
   return {[&](const Finding& finding) {
@@ -453,7 +467,9 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     }
     tell_of_retired(archive, lacked, made.missing);
     adopt_seal(archive, stock, excerpt, bearing, made);
-    for (const Row& row : excerpt_header(*archive.roster(), made.cut, shown_with(selection, spans, readings)))
+    const Shown shown = shown_with(selection, spans, readings);
+    made.is_guessable = hides_unsalted_findings(made.cut.manifest, shown);
+    for (const Row& row : excerpt_header(*archive.roster(), made.cut, shown))
       excerpt.put(row);
     for (const Row& row : made.cut.manifest.version < 3 ? early_proofs : proofs) excerpt.put(row);
     excerpt.commit();

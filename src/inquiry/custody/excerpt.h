@@ -13,6 +13,8 @@ struct Excerpted {
   Cut cut;
   std::vector<Finding> missing;  ///< The losses and blind spots that may hide a selected stamp.
   std::string passed_over;       ///< Why a seal of the same contents was not used, if one was not.
+  /// Its root salts no finding, so whoever guesses one that the excerpt hides can confirm it.
+  bool is_guessable = false;
 };
 
 /// It holds the stretch of each log that has the selection, with its receipts and notes, every accusation,

@@ -9,7 +9,6 @@
 #include "inquiry/intake/remains.h"
 #include "inquiry/issuers.h"
 #include "inquiry/judge/dating.h"
-#include "inquiry/judge/last_stamps.h"
 #include "inquiry/judge/starts.h"
 #include "inquiry/judge/suspicion.h"
 #include "inquiry/order.h"
@@ -430,13 +429,19 @@ void check_endings(Shared& shared) {
 }
 
 /// An excerpt's logs end where it was cut, so its manifest says.
-void check_last_stamps(Shared& shared) {
+std::map<LogId, LastStamps> last_stamps_of(Shared& shared) {
+  std::map<LogId, LastStamps> open;
   for (const auto& [log, ending] : shared.endings) {
-    if (shared.archive.excerpt() || !shared.tails_of(log.boot).was_cut_short(log.boot)) continue;
+    const Tails& tails = shared.tails_of(log.boot);
+    const Tails::Start start = tails.seen_of(log.boot);
+    if (shared.archive.excerpt() || start.has(SignedHead::Occasion::closing)) continue;
     const auto journal = shared.endings.find({log.device, log.boot, Stream::journal});
-    ending.last.report(log, journal != shared.endings.end() ? journal->second.last : LastStamps(),
-                       shared.archive.roster()->rules(), shared.report);
+    LastStamps last = ending.last;
+    last.finish(journal != shared.endings.end() ? journal->second.last : LastStamps(), start.signed_until,
+                tails.was_cut_short(log.boot), shared.archive.roster()->rules());
+    if (!last.empty()) open.emplace(log, std::move(last));
   }
+  return open;
 }
 
 }  // namespace
@@ -473,7 +478,7 @@ Continuity check_continuity(const Archive& archive, const FlagBook& flags, const
     had(archive::log_in(row.key), std::min(archive::number_in(row.key), kMaxSeq));
   });
   check_endings(shared);
-  check_last_stamps(shared);
+  found.last_stamps = last_stamps_of(shared);
   shared.starts.report_overlaps(volume, shared.report);
   std::ranges::for_each(findings_on_retired(archive, volume, device), shared.report);
   if (archive.lost_volume(device))
@@ -493,6 +498,7 @@ Continuity check_continuity(const Archive& archive, const FlagBook& flags, const
 void report_tails(const Archive& archive, const FlagBook& flags, DeviceId device, const Continuity& logs,
                   const Report& report) {
   if (archive.excerpt()) return;
+  for (const auto& [log, last] : logs.last_stamps) last.report(log, flags, report);
   const Issuers issuers(archive, device);
   const HeardReadings& heard = flags.readings();
   // The time before a renumbered device's first start is told of under its new number.

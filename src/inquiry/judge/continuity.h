@@ -4,6 +4,7 @@
 #include "inquiry/custody/custody.h"
 #include "inquiry/findings.h"
 #include "inquiry/judge/counters.h"
+#include "inquiry/judge/last_stamps.h"
 
 namespace meshtime::inquiry {
 
@@ -12,10 +13,11 @@ struct Continuity {
   std::vector<Finding> findings;
   CounterBook counters;
   std::map<DeviceId, Bytes> tails;  ///< A kept `Tails` for each that has had the number.
+  std::map<LogId, LastStamps> last_stamps;
   bool heeds_flags = false;         ///< News from any other device may change it.
 
   /// Its counters are kept apart.
-  auto kept() { return std::tie(findings, tails, heeds_flags); }
+  auto kept() { return std::tie(findings, tails, last_stamps, heeds_flags); }
 };
 
 /// Follows the hash links, and holds them against receipts, checkpoints, flags and the heads that later logs
@@ -23,7 +25,8 @@ struct Continuity {
 /// entry.
 Continuity check_continuity(const Archive& archive, const FlagBook& flags, const Custody& custody,
                             DeviceId device, Nanos allowed_delay, const Catalogue* catalogue);
-/// Reports each time in which the device may have made stamps that nothing attests.
+/// Reports each time in which the device may have made stamps that nothing attests, and its last stamps that
+/// nothing has checked.
 void report_tails(const Archive& archive, const FlagBook& flags, DeviceId device, const Continuity& logs,
                   const Report& report);
 

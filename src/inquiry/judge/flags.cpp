@@ -45,11 +45,11 @@ struct Diary {
   HeardReadings readings;
   bool astray = false;
   std::size_t journals = 0;
-  std::optional<Interval<MeshTime>> stamping;
+  Activity activity;
   std::optional<std::set<DeviceId>> watched;  ///< Whom its vigils are over, once they are known.
   std::map<BootId, Leads> leads;
 
-  auto kept() { return std::tie(leads, spells, vigils, readings, astray, journals, stamping, watched); }
+  auto kept() { return std::tie(leads, spells, vigils, readings, astray, journals, activity, watched); }
   static std::string memo(DeviceId device) { return fmt::format("diary {}", device); }
 };
 
@@ -109,7 +109,7 @@ Diary read_diary(const Archive& archive, DeviceId device, const Catalogue* catal
       diary.astray = has_stamps_astray(volume, span.log, catalogue);
     }
   }
-  if (!archive.excerpt()) diary.stamping = time_of_stamping(volume, device);
+  if (!archive.excerpt()) diary.activity = activity_of(volume, device);
   return diary;
 }
 
@@ -169,7 +169,8 @@ void FlagBook::read(const Archive& archive, const CoverBook& covers, std::size_t
     catalogue->set_fresh(device, Conclusion::diary);
   });
   for (const auto& [device, diary] : diaries) {
-    if (diary.stamping) stamping_ = diary.stamping->hull(stamping_.value_or(*diary.stamping));
+    if (const auto& its = diary.activity.stamping) stamping_ = its->hull(stamping_.value_or(*its));
+    reached_ = std::max(reached_, diary.activity.reached);
     journals_ += diary.journals;
     astray_ = astray_ || diary.astray;
     for (const auto& [start, readings] : diary.readings) {

@@ -67,7 +67,7 @@ class FlagBook {
   /// its manifest has the whole archive's findings.
   void read(const Archive& archive, const CoverBook& covers, std::size_t threads,
             const Catalogue* catalogue = nullptr);
-  auto kept() { return std::tie(spells_, vigils_, hearers_, readings_, journals_, astray_, stamping_); }
+  auto kept() { return std::tie(spells_, vigils_, hearers_, readings_, journals_, astray_, stamping_, reached_); }
 
   [[nodiscard]] bool ever_accused(DeviceId device) const { return spells_.contains(device); }
   /// Why the device may have been faulty within a minute of the occasion. Absent if nobody says so but
@@ -90,8 +90,9 @@ class FlagBook {
   /// Whether mesh time is known to have been over a second from true time. It then places nothing in a span.
   [[nodiscard]] bool is_astray() const { return astray_; }
   [[nodiscard]] std::size_t journals() const { return journals_; }
-  /// See `time_of_stamping`. An excerpt has none.
+  /// For these two, see `Activity`. An excerpt has none.
   [[nodiscard]] const std::optional<Interval<MeshTime>>& stamping() const { return stamping_; }
+  [[nodiscard]] MeshTime reached() const { return reached_; }
 
  private:
   /// The spells that may lie within a minute of the occasion, in order of accuser.
@@ -112,6 +113,7 @@ class FlagBook {
   std::size_t journals_ = 0;
   bool astray_ = false;
   std::optional<Interval<MeshTime>> stamping_;
+  MeshTime reached_;
 };
 
 }  // namespace meshtime::inquiry

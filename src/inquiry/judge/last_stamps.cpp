@@ -3,22 +3,20 @@
 #include "common/base/wide.h"
 #include "device/mac/pace.h"
 #include "inquiry/judge/dating.h"
+#include "inquiry/judge/flags.h"
 #include "inquiry/order.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::inquiry {
 namespace {
 
-/// To a holder, the time that the counter lost looks like time that the copy took.
-constexpr Nanos kPrompt = 20 * kMillisecond;
-constexpr std::string_view kDetail =
-    "its device may have stopped before neighbours could check its clock again, so it can have been as late "
-    "as "
-    "they first saw it, which was over 20 ms after its time";
+constexpr std::string_view kOpening = "its device may have stopped before neighbours could check its clock again";
+constexpr std::string_view kEnding = ", so it can have been as late as they first saw it";
 
-/// By the later reading, the device or its neighbours would have found a fault that came before the first.
-bool is_checked(Counter reading, std::optional<Counter> later, const MineRules& rules) {
-  return later && Wide{later->ns} - reading.ns > Pace(rules).silence;
+/// By the later instant, the device or its neighbours would have found a fault that came before the first.
+template <class T>
+bool is_checked(T instant, std::optional<T> later, const MineRules& rules) {
+  return later && Wide{later->ns} - instant.ns > Pace(rules).silence;
 }
 
 /// A holder whose link has just met the fault tells no age, but still says when it had the entry.
@@ -35,36 +33,43 @@ Nanos age_by(const Receipt& receipt, const Entry& entry) {
 }  // namespace
 
 bool is_of_last_stamps(const Finding& finding) {
-  return finding.kind == FindingKind::unwitnessed && finding.detail == kDetail;
+  return finding.kind == FindingKind::unwitnessed && finding.detail.starts_with(kOpening);
 }
 
 void LastStamps::take(const Entry& entry, const std::vector<Receipt>& receipts, const MineRules& rules) {
   for (const Trail& trail : trails_in(entry))
     newest_ = std::max(newest_, std::optional(trail.answer.counter));
-  std::optional<Counter> timed;
+  std::optional<Unchecked> last;
   for (const Stamp& stamp : entry.stamps) {
-    if (rough_interval(stamp.answer)) timed = std::max(timed, std::optional(stamp.answer.counter));
+    if (const auto when = rough_interval(stamp.answer); when && (!last || stamp.answer.counter > last->reading))
+      last = {entry.seq, stamp.answer.counter, when->latest};
   }
-  newest_ = std::max(newest_, timed);
-  while (!seen_late_.empty() && is_checked(seen_late_.front().second, newest_, rules)) seen_late_.pop_front();
-  std::set<DeviceId> prompt;
+  if (last) newest_ = std::max(newest_, std::optional(last->reading));
+  while (!unchecked_.empty() && is_checked(unchecked_.front().reading, newest_, rules)) unchecked_.pop_front();
   std::set<DeviceId> dating;
   for (const Receipt& receipt : receipts) {
-    const Nanos age = age_by(receipt, entry);
-    if (age <= kLongestCopying) dating.insert(receipt.holder);
-    if (age <= kPrompt) prompt.insert(receipt.holder);
+    if (age_by(receipt, entry) <= kLongestCopying) dating.insert(receipt.holder);
   }
   // If its counter failed, its neighbours are sound. One that too few have dated has a caution already.
-  if (timed && prompt.empty() && std::ssize(dating) > rules.tolerated_faults)
-    seen_late_.emplace_back(entry.seq, *timed);
+  if (last && std::ssize(dating) > rules.tolerated_faults) unchecked_.push_back(*last);
 }
 
-void LastStamps::report(const LogId& log, const LastStamps& journal, const MineRules& rules,
-                        const Report& report) const {
+void LastStamps::finish(const LastStamps& journal, MeshTime signed_until, bool was_cut_short, const MineRules& rules) {
+  was_cut_short_ = was_cut_short;
+  std::erase_if(unchecked_, [&](const Unchecked& each) {
+    return is_checked(each.reading, std::max(newest_, journal.newest_), rules) ||
+           is_checked(each.time, std::optional(signed_until), rules);
+  });
+}
+
+void LastStamps::report(const LogId& log, const FlagBook& flags, const Report& report) const {
+  const MineRules& rules = flags.roster().rules();
+  const auto heard = flags.readings().find(log);
   Runs runs(report);
-  for (const auto& [seq, reading] : seen_late_) {
-    if (!is_checked(reading, std::max(newest_, journal.newest_), rules))
-      runs.add({log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kDetail)});
+  for (const auto& [seq, reading, time] : unchecked_) {
+    if (heard != flags.readings().end() && is_checked(reading, std::optional(heard->second.latest), rules)) continue;
+    if (was_cut_short_ || is_checked(time, std::optional(flags.reached()), rules))
+      runs.add({log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kOpening).append(kEnding)});
   }
   runs.flush();
 }

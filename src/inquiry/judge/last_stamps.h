@@ -1,5 +1,5 @@
-// The last stamps of a start that was cut short. Had its counter just stood still, nobody had the time to say
-// so.
+// The last stamps of a start that nothing shows to have run on. Had its counter just stood still, nobody had
+// the time to say so.
 #pragma once
 
 #include <deque>
@@ -10,6 +10,8 @@
 
 namespace meshtime::inquiry {
 
+class FlagBook;
+
 /// Tells the finding from others of its kind, which earlier releases knew.
 bool is_of_last_stamps(const Finding& finding);
 
@@ -17,14 +19,27 @@ class LastStamps {
  public:
   /// Takes a log's entries in order, each with its receipts.
   void take(const Entry& entry, const std::vector<Receipt>& receipts, const MineRules& rules);
-  /// Those whose receipts leave room for such a fault. `journal` has taken the start's other log.
-  void report(const LogId& log, const LastStamps& journal, const MineRules& rules,
-              const Report& report) const;
-  auto kept() { return std::tie(newest_, seen_late_); }
+  /// Takes what the start's other log shows, and how the start is known to have ended.
+  void finish(const LastStamps& journal, MeshTime signed_until, bool was_cut_short, const MineRules& rules);
+  /// Those that no neighbour's trail has checked either. The device may yet speak for them, until the archive
+  /// has anything from after that was due.
+  void report(const LogId& log, const FlagBook& flags, const Report& report) const;
+  [[nodiscard]] bool empty() const { return unchecked_.empty(); }
+  auto kept() { return std::tie(newest_, unchecked_, was_cut_short_); }
 
  private:
+  /// By its last stamp that has a time.
+  struct Unchecked {
+    Seq seq = 0;
+    Counter reading;
+    MeshTime time;
+
+    auto kept() { return std::tie(seq, reading, time); }
+  };
+
   std::optional<Counter> newest_;
-  std::deque<std::pair<Seq, Counter>> seen_late_;  ///< Each with its last reading.
+  std::deque<Unchecked> unchecked_;
+  bool was_cut_short_ = false;
 };
 
 }  // namespace meshtime::inquiry

@@ -8,8 +8,8 @@
 
 namespace meshtime::inquiry {
 
-std::optional<Interval<MeshTime>> time_of_stamping(Rows& volume, DeviceId device) {
-  std::optional<Interval<MeshTime>> time;
+Activity activity_of(Rows& volume, DeviceId device) {
+  Activity found;
   const auto take = [&](const Entry& entry) {
     const auto span = dated_span(entry, false);
     if (!span) return;
@@ -17,14 +17,17 @@ std::optional<Interval<MeshTime>> time_of_stamping(Rows& volume, DeviceId device
     const Interval<MeshTime> surely = entry.stamps.empty()
                                           ? Interval<MeshTime>{{kMaxTime}, span->earliest - kDisorder}
                                           : Interval<MeshTime>{span->latest, span->earliest};
-    time = surely.hull(time.value_or(surely));
+    found.stamping = surely.hull(found.stamping.value_or(surely));
+    found.reached = std::max(found.reached, span->earliest);
+    for (const Trail& trail : trails_in(entry))
+      found.reached = std::max(found.reached, rough_interval(trail.answer).value_or(*span).earliest);
   };
   for (const LogSpan& span : volume.logs(device)) {
     // A journal may end with a head, which has no trail.
     for (const Seq seq : {span.first, std::max<Seq>(span.end, 2) - 2})
       volume.walk({span.log, seq, seq + 2}, {.on_entry = take});
   }
-  return time;
+  return found;
 }
 
 Tails::Tails(RosterPtr roster, DeviceId device, std::vector<LogSpan> own_disk, bool astray)

@@ -8,9 +8,15 @@
 
 namespace meshtime::inquiry {
 
-/// From the first stamp to the last sign that the mine was at work, going by the ends of the device's logs.
-/// Absent if none has a time.
-std::optional<Interval<MeshTime>> time_of_stamping(Rows& volume, DeviceId device);
+/// Going by the ends of some logs.
+struct Activity {
+  /// From the first stamp to the last sign that the mine was at work. Absent if none has a time.
+  std::optional<Interval<MeshTime>> stamping;
+  MeshTime reached;  ///< Some stamp or trail was surely this late.
+
+  auto kept() { return std::tie(stamping, reached); }
+};
+Activity activity_of(Rows& volume, DeviceId device);
 
 class Tails {
  public:

@@ -14,8 +14,9 @@ class Archive;
 /// At least those of a device's soundly signed trails whose `time` is in the span.
 using TrailSource = std::function<std::vector<LoggedLinks>(DeviceId, Interval<Nanos>)>;
 
-/// A bundle of 0.5 went by every link, even between devices that the survey puts apart.
-enum class Believed : std::uint8_t { possible_links, every_link };
+/// A bundle of 0.5 went by every link, even between devices that the survey puts apart, and one of 0.6 by any that it
+/// does not.
+enum class Believed : std::uint8_t { surveyed_links, possible_links, every_link };
 
 /// Remembers the trails that it has lately read, so it is not thread-safe.
 class PairBook {
@@ -23,7 +24,7 @@ class PairBook {
   PairBook(RosterPtr roster, TrailSource source) : roster_(std::move(roster)), source_(std::move(source)) {}
   /// The archive must outlive it.
   explicit PairBook(const Archive& archive, const Catalogue* catalogue = nullptr,
-                    Believed believed = Believed::possible_links);
+                    Believed believed = Believed::surveyed_links);
   PairBook(const PairBook&) = delete;
   PairBook& operator=(const PairBook&) = delete;
 

@@ -8,8 +8,7 @@
 #include "common/words/words.h"
 #include "host/os/workers.h"
 #include "inquiry/catalogue/search.h"
-#include "inquiry/names.h"
-#include "inquiry/timeline/try_book.h"
+#include "inquiry/timeline/verdicts.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -44,15 +43,14 @@ class DeviceEvents {
     for (const Finding& finding : cut != nullptr ? cut->findings_on(device_) : dossier_.findings()) {
       if (casts_doubt(finding.kind)) found_.doubted.insert(device_);
     }
-    const NoteBook notes = search_.notes(device_, dossier_, NoteUse::counting);
+    NoteBook notes = search_.notes(device_, dossier_, NoteUse::counting);
     for (const std::string& problem : notes.problems())
       found_.missing.push_back({.log = {device_}, .detail = problem});
     if (const archive::Places places = search_.stamps(volume_, device_, notes); !places.empty()) {
-      const TryBook tries(judge_, device_);
-      whereabouts_.emplace(*archive_.roster(), device_);
+      const Verdicts verdicts(judge_, device_, std::move(dossier_), std::move(notes));
       for (const auto& [log, its] : places) {
         for (const auto& [first, end] : its.ranges())
-          volume_.blocks(LogSpan{log, first, end}, [&](const LogSpan& block) { take(block, notes, tries); });
+          volume_.blocks(LogSpan{log, first, end}, [&](const LogSpan& block) { take(block, verdicts); });
       }
     }
     found_.timeless += search_.undated_beside(device_, undated_);
@@ -65,38 +63,30 @@ class DeviceEvents {
   }
 
  private:
-  void take(const LogSpan& block, const NoteBook& notes, const TryBook& tries) {
+  void take(const LogSpan& block, const Verdicts& verdicts) {
     std::vector<Entry> entries;
     std::map<Seq, std::vector<Receipt>> receipts;
     volume_.walk(block, {.on_entry = [&](const Entry& entry) { entries.push_back(entry); },
                          .on_receipt = [&](const Receipt& each) { receipts[each.seq].push_back(each); }});
-    for (const Entry& entry : entries) take(entry, receipts[entry.seq], notes, tries);
+    for (const Entry& entry : entries) take(entry, receipts[entry.seq], verdicts);
   }
 
   /// Checks signatures only once a stamp is selected, and then drops the receipts that do not count.
-  void take(const Entry& entry, std::vector<Receipt>& receipts, const NoteBook& notes, const TryBook& book) {
+  void take(const Entry& entry, std::vector<Receipt>& receipts, const Verdicts& verdicts) {
     const Roster& roster = *archive_.roster();
     for (const Stamp& stamp : entry.stamps)
       undated_ += is_dated(stamp.answer, judge_.flags().is_astray()) ? 0U : 1U;
-    const DeviceId issuer = issuer_now(entry, roster);
-    if (!query_.selection.has_issuer(issuer)) return;
+    if (!query_.selection.has_issuer(issuer_now(entry, roster))) return;
     std::optional<SignatureCheck> signature;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       const Stamp& stamp = entry.stamps[index];
-      Event event{.id = {entry.log, entry.seq, index},
-                  .digest = stamp.digest,
-                  .label = stamp.label,
-                  .data = stamp.data,
-                  .urgent = stamp.urgent};
       if (query_.digest.value_or(stamp.digest) != stamp.digest || !mentions(stamp.label, words_)) continue;
-      const Tries* tries = book.of(event.id);
-      if (tries != nullptr && tries->first != event.id) {
+      const StampId id{entry.log, entry.seq, index};
+      if (const Tries* tries = verdicts.tries().of(id); tries != nullptr && tries->first != id) {
         placed_ += is_timeless(stamp.answer) ? 1U : 0U;
         continue;
       }
-      event.timing = timing_of(entry, index, dossier_.counters().of(entry.log.boot));
-      Judgement of_notes;
-      event.reconciled = !notes.apply(event.timing, &of_notes).empty();
+      Event event = verdicts.stated(entry, index);
       const bool selected = query_.selection.has(event.timing);
       placed_ += is_timeless(stamp.answer) && (selected || !is_timeless(event.timing.answer)) ? 1U : 0U;
       if (!selected) {
@@ -113,11 +103,8 @@ class DeviceEvents {
         event.timing.witnessing = witnessing_of(
             stamp.answer,
             corroborate(entry, index, signature->hash, receipts, roster, {}, query_.ended_keys_vouch));
-        event.issuer = issuer;
-        event.name = issuer_name(entry, roster);
-        event.place = whereabouts_.value().of(entry, event.timing.likely());
-        of_notes.add(whereabouts_.value().caution(entry, event.timing.likely()), false);
-        add(std::move(event), dossier_.on(entry, index, *signature), of_notes, tries);
+        verdicts.judge(event, entry, *signature);
+        add(std::move(event));
       } catch (const NotProven& failure) {
         found_.missing.push_back(
             {entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
@@ -129,18 +116,11 @@ class DeviceEvents {
     return archive_.cut() != nullptr && archive_.cut()->manifest.is_timeless(answer);
   }
 
-  void add(Event event, Judgement judgement, const Judgement& of_notes, const Tries* tries) {
+  void add(Event event) {
     if (total_++ >= query_.most) {
       throw BadInput(fmt::format("that is more than {} events: choose fewer with --from, --to or --devices",
                                  query_.most));
     }
-    judgement.add(of_notes.caution, false);
-    if (tries != nullptr) {
-      tries->add_to(judgement, event.id);
-      event.other_tries = tries->others;
-    }
-    event.timing.in_doubt = judgement.in_doubt;
-    event.caution = std::move(judgement.caution);
     found_.verified.push_back(std::move(event));
   }
 
@@ -154,7 +134,6 @@ class DeviceEvents {
   Volume volume_;
   Dossier dossier_;
   Verifier verifier_;
-  std::optional<Whereabouts> whereabouts_;
   std::uint64_t undated_ = 0;  ///< Of the stamps that were read, by their own answers.
   Events found_;
   std::uint64_t placed_ =

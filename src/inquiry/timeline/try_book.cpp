@@ -172,6 +172,14 @@ TryBook::TryBook(const Judge& judge, DeviceId device) {
   }
 }
 
+std::vector<StampId> TryBook::doubted() const {
+  std::vector<StampId> firsts;
+  for (const auto& [id, event] : events_) {
+    if (id == event->first && !event->caution.empty()) firsts.push_back(id);
+  }
+  return firsts;
+}
+
 std::set<StampId> TryBook::read_for(const LogSpan& span) const {
   std::set<StampId> read;
   const auto end = events_.lower_bound({span.log, span.end});

@@ -21,10 +21,13 @@ struct Tries {
 /// otherwise take a sound one's place.
 class TryBook {
  public:
+  TryBook() = default;
   TryBook(const Judge& judge, DeviceId device);
 
   /// Null unless the stamp's event has another try.
   [[nodiscard]] const Tries* of(const StampId& stamp) const;
+  /// The stamps that stand for events whose time is in doubt.
+  [[nodiscard]] std::vector<StampId> doubted() const;
   /// All that the events with a try in that span rest on.
   [[nodiscard]] std::set<StampId> read_for(const LogSpan& span) const;
   /// All that the events with tries under several numbers rest on.

@@ -1,6 +1,6 @@
 """A sealed archive loses the file that has the accusations of a device, whose false stamp is in a later file.
 
-Right: `verify` and `compare` exit 1 or tell of the damage, as `timeline` does.
+Right: `verify` and `compare` exit 1 or tell of the damage, as `timeline` does, and `compare` gives no order.
 With CONTROL=1 nothing is lost.
 """
 
@@ -27,3 +27,4 @@ def case(folder: Path) -> None:
         said = done.stdout + done.stderr
         require(done.returncode == 1 or "damaged" in said or "gone" in said,
                 f"a stamp that is 10 s out, and came after the gas, exits 0 from `{words[0]}`: {said}")
+        require("came before" not in said, f"`{words[0]}` gives a false order: {said}")

@@ -1,0 +1,82 @@
+#include "stream/docket.h"
+
+#include <fmt/core.h>
+
+#include "host/os/workers.h"
+
+namespace meshtime::stream {
+namespace {
+
+using namespace inquiry;
+
+std::set<StampId> doubted_of(DeviceId device, const Verdicts& verdicts, const Judge& judge) {
+  const Archive& archive = judge.archive();
+  Volume volume = archive.volume(device);
+  archive::Places places;
+  for (const Finding& finding : verdicts.dossier().findings()) {
+    if (casts_doubt(finding.kind))
+      places[finding.log].add({finding.first, std::min(finding.last, kMaxSeq) + 1});
+  }
+  for (const StampId& id : verdicts.tries().doubted()) places[id.log].add({id.seq, id.seq + 1});
+  if (std::ranges::any_of(archive.roster()->keys(device), &KeyTerm::revoked)) {
+    for (const LogSpan& span : volume.logs(device)) places[span.log].add({span.first, span.end});
+  }
+  std::set<StampId> doubted;
+  const Verifier verifier(archive.roster());
+  const auto take = [&](const Entry& entry) {
+    if (entry.stamps.empty() || !is_signed(verifier, entry)) return;
+    const SignatureCheck signature = judge.covers().check_entry(verifier, entry);
+    for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
+      Event event = verdicts.stated(entry, index);
+      verdicts.judge(event, entry, signature);
+      if (event.timing.in_doubt) doubted.insert(event.id);
+    }
+  };
+  for (const auto& [log, wanted] : places) {
+    if (log.device == device && log.stream == Stream::stamps) volume.walk(log, wanted, {.on_entry = take});
+  }
+  return doubted;
+}
+
+}  // namespace
+
+Docket::Docket(const Archive& archive, std::size_t threads) {
+  const Judge judge(archive, threads);
+  const std::vector<DeviceId> devices = archive.devices();
+  for (const DeviceId device : devices) devices_[device];
+  std::vector<std::set<StampId>> shares(devices.size());
+  run_jobs(threads, devices.size(), [&](std::size_t job) {
+    const DeviceId device = devices[job];
+    Dossier dossier = judge.dossier(device, !archive.notes(device).empty());
+    NoteBook notes(judge, device, dossier);
+    devices_.at(device) = std::make_unique<Verdicts>(judge, device, std::move(dossier), std::move(notes));
+    shares[job] = doubted_of(device, *devices_.at(device), judge);
+  });
+  for (std::set<StampId>& share : shares) doubted_.merge(share);
+  count_ = archive.snapshot()->cursor().count;
+  roster_head_ = archive.roster()->head();
+  flags_ = judge.flags();
+}
+
+void Docket::judge(Arrived& stamp, const RosterPtr& newest) {
+  const Entry& entry = *stamp.entry;
+  stamp.is_judged = covers(stamp.count);
+  if (!stamp.signature) return;
+  std::unique_ptr<Verdicts>& verdicts = devices_[entry.log.device];
+  if (!verdicts) verdicts = std::make_unique<Verdicts>(newest, entry.log.device);
+  verdicts->follow(newest);
+  Event event = verdicts->stated(entry, stamp.id.index);
+  verdicts->judge(event, entry, *stamp.signature);
+  stamp.verdict = {std::move(event.caution), event.timing.in_doubt};
+  if (stamp.is_judged || !flags_) return;
+  if (const auto charge = flags_->case_against(entry.log.device, occasion_of(entry)))
+    stamp.verdict.add(fmt::format("{}: {}", name(charge->kind), charge->detail), casts_doubt(charge->kind));
+}
+
+std::optional<StampId> Docket::earlier_try(const StampId& id) const {
+  const auto found = devices_.find(id.log.device);
+  const Tries* tries = found != devices_.end() ? found->second->tries().of(id) : nullptr;
+  return tries != nullptr && tries->first != id ? std::optional(tries->first) : std::nullopt;
+}
+
+}  // namespace meshtime::stream

@@ -1,0 +1,32 @@
+"""A counter falls 5 ms behind, its device stamps, and a fall takes that device with its disk.
+
+Right: the timeline, an excerpt and a bundle give its last stamps a caution, and the sound devices' stamps none.
+"""
+
+import shutil
+from pathlib import Path
+
+from _tunnel import collected
+from rig import SOURCE, require, rows, run, text
+from rig.inquiry import meshtime_run
+
+
+def case(folder: Path) -> None:
+    _, stamps = collected(folder, 200, """
+        {at_s = 90, do = "clock_fault", devices = [5], step_us = -5000, for_s = 1},
+        {at_s = 90.01, do = "burst", devices = [1, 5, 8], stamps_each = 2, within_s = 0.01},
+        {at_s = 90.07, do = "kill", devices = [5]}""")
+    shutil.rmtree(folder / "mine/devices/5")
+    text("collect", archive := folder / "left", folder / "mine/devices", "--roster", folder / "mine/roster")
+    meshtime_run("seal", archive)
+    meshtime_run("bundle", archive, "--out", folder / "bundle")
+    meshtime_run("timeline", archive, "--csv", folder / "all.csv")
+    buried = {each["id"] for each in stamps if each["device"] == "5" and each["burst"] == "1"}
+    sound = {each["id"] for each in stamps if each["device"] != "5" and each["burst"] == "1"}
+    for table in (folder / "all.csv", folder / "bundle/timeline.csv"):
+        cautions = {row["id"]: row["caution"] for row in rows(table)}
+        assert buried and sound and buried | sound <= cautions.keys(), cautions
+        require(all(cautions[each] for each in buried), f"{table.name} gives a buried device's last stamp no caution")
+        require(not any(cautions[each] for each in sound), f"{table.name} cautions a sound stamp: {cautions}")
+    checked = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-Bm", "verifier.bundle", folder / "bundle")
+    require("Timeline:" in checked.stdout, f"the second verifier refuses it: {checked.stdout}{checked.stderr}")
