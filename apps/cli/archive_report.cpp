@@ -160,7 +160,9 @@ Facts selection_facts(const Selection& selection, const Roster& roster) {
 
 void warn_if_guessable(const Excerpted& excerpt) {
   if (excerpt.is_guessable)
-    warn("the excerpt hides findings about other times or devices, but its root has no salt, so its reader can confirm a guess at one");
+    warn(
+        "the excerpt hides findings about other times or devices, but its root has no salt, so its reader "
+        "can confirm a guess at one");
 }
 
 std::string describe_origin(const Excerpted& excerpt) {

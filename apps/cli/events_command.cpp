@@ -88,7 +88,8 @@ class Follower {
         continue;
       }
       position_ = each.position;
-      if (each.signature && each.verdict.in_doubt && !each.is_fork && !wants_news_) told_.add(each.id, each.count);
+      if (each.signature && each.verdict.in_doubt && !each.is_fork && !wants_news_)
+        told_.add(each.id, each.count);
       heed_other_tries(each, rivals);
       if (wants_news_ || !each.is_fork) print(line_of(each.is_fork ? "fork" : "event", each));
     }
@@ -110,7 +111,8 @@ class Follower {
     begin_judging();
     if (position_.after != archive_.snapshot()->cursor()) judging_.wait_for(kWaitForVerdicts);
     for (pollfd reader{.fd = STDOUT_FILENO}; reader.revents == 0; poll(&reader, 1, kLookEveryMs)) {
-      const bool is_done = judging_.valid() && judging_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+      const bool is_done =
+          judging_.valid() && judging_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
       const bool is_judged = is_done && take_judgement();
       refresh();
       while (tell_next()) flush();
@@ -153,7 +155,8 @@ class Follower {
         continue;
       // Whoever has a later cursor has been told, or has asked only for what is new.
       const auto lack = inquiry::lack_behind(source, archive_.sources());
-      if (lack && lack->count < start_.position.after.count && std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
+      if (lack && lack->count < start_.position.after.count &&
+          std::filesystem::exists(archive_.path() / inquiry::kMirrorLock))
         continue;
       if (warned_.insert(source.name + (lack ? lack->places : source.problem)).second)
         warn(fmt::format("events may be left out. {}: {}", source.name, source.problem));
@@ -274,9 +277,11 @@ class Follower {
 
   [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each) const {
     const Stamp& stamp = each.stamp;
-    const std::string cursor = to_string(position_) + (told_.sum() == 0 ? "" : kSumMark + std::to_string(told_.sum()));
-    Json line = with_cargo(Json::object().set("kind", kind).set("cursor", cursor).set("id", to_string(each.id)),
-                           stamp.data, stamp.urgent);
+    const std::string cursor =
+        to_string(position_) + (told_.sum() == 0 ? "" : kSumMark + std::to_string(told_.sum()));
+    Json line =
+        with_cargo(Json::object().set("kind", kind).set("cursor", cursor).set("id", to_string(each.id)),
+                   stamp.data, stamp.urgent);
     line.set("label", stamp.label)
         .set("digest", to_hex(stamp.digest))
         .set("device", each.issuer)
@@ -340,7 +345,8 @@ int run_events(const Arguments& arguments) try {
 
 void add_events_command(Commands& commands) {
   commands.push_back(
-      {"events", "Print each event of an archive once as a line of JSON, in the order of arrival, and any later doubt",
+      {"events",
+       "Print each event of an archive once as a line of JSON, in the order of arrival, and any later doubt",
        with_trust(
            {archive_parameter(),
             {"--after", Parameter::optional, "The cursor of the last line that was dealt with, or `end`"},

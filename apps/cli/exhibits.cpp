@@ -71,10 +71,11 @@ bool was_watched(const VerifiedRecord& record, const inquiry::Judge& judge) {
   const LogId& log = record.entry.log;
   const inquiry::When when = inquiry::occasion_of(record.entry).stated;
   return std::ranges::any_of(judge.flags().hearers({log.device, log.boot}), [&](DeviceId watcher) {
-    return std::ranges::any_of(inquiry::vigils_by(watcher, {log.device}, judge.archive(), judge.covers(), nullptr),
-                               [&](const inquiry::Vigil& vigil) {
-                                 return vigil.watched.boot == log.boot && vigil.spans(when, inquiry::kFlagDelay);
-                               });
+    return std::ranges::any_of(
+        inquiry::vigils_by(watcher, {log.device}, judge.archive(), judge.covers(), nullptr),
+        [&](const inquiry::Vigil& vigil) {
+          return vigil.watched.boot == log.boot && vigil.spans(when, inquiry::kFlagDelay);
+        });
   });
 }
 
@@ -250,7 +251,8 @@ VerifiedRecord Exhibits::open_event(const std::string& name) const {
 }
 
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
-  inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Dossier({}).on(record.entry, record.index, record);
+  inquiry::Judgement judgement =
+      judge_ ? judge_->on(record) : inquiry::Dossier({}).on(record.entry, record.index, record);
   if (!judge_) {
     const std::string dispute = record.corroboration.dispute(*roster_);
     judgement.add(dispute, !dispute.empty());

@@ -192,8 +192,10 @@ Comparison compare(const Timing& first, const Timing& second, const std::optiona
                         ? witnessed_before(first, second)
                         : found.order == Order::after && witnessed_before(second, first);
   // Such an event may be any time before its stamp, so it can only be shown to have come first.
-  if ((found.order == Order::before ? second : first).no_later_than && found.order != Order::cannot_tell) return {};
-  if (first.no_later_than || second.no_later_than) return {.order = found.order, .conflict = found.conflict, .witnessed = found.witnessed};
+  if ((found.order == Order::before ? second : first).no_later_than && found.order != Order::cannot_tell)
+    return {};
+  if (first.no_later_than || second.no_later_than)
+    return {.order = found.order, .conflict = found.conflict, .witnessed = found.witnessed};
   return found;
 }
 

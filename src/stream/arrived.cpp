@@ -21,7 +21,8 @@ std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Ros
     if (only.value_or(index) != index) continue;
     Arrived& each = stamps.emplace_back(Arrived{.id = {entry.log, entry.seq, index},
                                                 .issuer = inquiry::issuer_now(entry, roster),
-                                                .stamp = entry.stamps[index], .entry = shared});
+                                                .stamp = entry.stamps[index],
+                                                .entry = shared});
     const auto capture = capture_of(entry, each.id.index);
     each.start = capture ? capture->boot : entry.log.boot;
     try {
@@ -141,7 +142,8 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
   return batch;
 }
 
-std::optional<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& id) {
+std::optional<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers,
+                               const StampId& id) {
   const auto entry = archive.volume(id.log.device).entry(id.log, id.seq);
   if (!entry || id.index >= entry->stamps.size()) return std::nullopt;
   Verifier verifier(archive.roster());

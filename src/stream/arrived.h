@@ -38,7 +38,8 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
                  const inquiry::CoverBook& covers, Entries wanted = Entries::all);
 
 /// Absent unless the archive holds it.
-std::optional<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& id);
+std::optional<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers,
+                               const StampId& id);
 
 /// Cautions an event if `rival`, another try of it, is proven earlier or is not in the archive.
 void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& rival,

@@ -22,7 +22,9 @@ class Told {
   /// Each with the count of the arrival at which it was told.
   [[nodiscard]] const std::map<StampId, std::uint64_t>& ids() const { return ids_; }
 
-  void add(const StampId& id, std::uint64_t count) { sum_ ^= ids_.emplace(id, count).second ? share_of(id) : 0; }
+  void add(const StampId& id, std::uint64_t count) {
+    sum_ ^= ids_.emplace(id, count).second ? share_of(id) : 0;
+  }
   void remove(const StampId& id) { sum_ ^= ids_.erase(id) > 0 ? share_of(id) : 0; }
 
   /// Takes all the doubts that stand, once the consumer has all the events. The first time, those that this

@@ -275,7 +275,8 @@ TEST_F(KeptArchiveTest, AReceiptWithNoEntryTakesNoRoomFromItsIssuer) {
   }
   ASSERT_EQ(held(batch), kStamps);
   std::vector<Seq> kept_for;
-  inquiry::Archive(path).volume(2).walk(batch.log, {.on_receipt = [&](const Receipt& each) { kept_for.push_back(each.seq); }});
+  inquiry::Archive(path).volume(2).walk(
+      batch.log, {.on_receipt = [&](const Receipt& each) { kept_for.push_back(each.seq); }});
   EXPECT_THAT(kept_for, testing::ElementsAre(0));
 }
 

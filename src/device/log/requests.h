@@ -43,7 +43,8 @@ struct StampRequest {
   bool urgent = false;        ///< Past the device's ration it is still an alarm, but overtakes nothing.
   /// For an `at` from before this start, which is below zero: what the host has kept of the last one.
   std::shared_ptr<const std::pair<Answer, Evidence>> recalled;
-  bool at_call = false;  ///< The caller named no instant, so `at` is only when it asked, perhaps not for the first time.
+  bool at_call =
+      false;  ///< The caller named no instant, so `at` is only when it asked, perhaps not for the first time.
 };
 
 /// The outcome of `stamp` or `get`.

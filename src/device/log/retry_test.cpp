@@ -75,8 +75,11 @@ void try_at_random(std::uint64_t seed) {
     const bool is_new = events.empty() || random.below(3) == 0;
     if (is_new) {
       const auto boot = random.below(2) == 0 ? std::optional(mesh.nodes[0].boot) : std::nullopt;
-      events.push_back(
-          {{.at = mesh.nodes[0].counter(), .retry_key = LogMesh::nth_key(step), .boot = boot, .at_call = !boot}, {}});
+      events.push_back({{.at = mesh.nodes[0].counter(),
+                         .retry_key = LogMesh::nth_key(step),
+                         .boot = boot,
+                         .at_call = !boot},
+                        {}});
     }
     auto& [event, tries] = is_new ? events.back() : events[random.next() % events.size()];
     const bool is_in_reach = std::ranges::any_of(tries, [&](const StampResult& earlier) {

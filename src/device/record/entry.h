@@ -68,11 +68,11 @@ struct Head {
 };
 
 enum class NoteKind : std::uint8_t {
-  trail = 0,       ///< See device/evidence/trail.h.
-  accusation = 1,  ///< See device/record/accusation.h.
-  retry_keys = 2,  ///< In a log of stamps. See device/log/store/retry_keys.h.
-  head = 3,        ///< In a journal. See device/record/signed_head.h.
-  links = 4,       ///< In a journal. See device/evidence/dense_trail.h.
+  trail = 0,           ///< See device/evidence/trail.h.
+  accusation = 1,      ///< See device/record/accusation.h.
+  retry_keys = 2,      ///< In a log of stamps. See device/log/store/retry_keys.h.
+  head = 3,            ///< In a journal. See device/record/signed_head.h.
+  links = 4,           ///< In a journal. See device/evidence/dense_trail.h.
   may_be_retries = 5,  ///< In a log of stamps. See device/record/tries.h.
 };
 

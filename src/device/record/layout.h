@@ -18,7 +18,7 @@ enum class Table : std::uint8_t {
   refilled = 'F',  ///< A row for each log of the device's own stamps that its disk had lost, and got back.
   index = 'I',
   keeper = 'K',
-  forgetful = 'M',  ///< One row. See device/log/keys/try_finder.h.
+  forgetful = 'M',    ///< One row. See device/log/keys/try_finder.h.
   owner = 'O',        ///< One row: the device whose disk this is, as a `u32`.
   erased_keys = 'Q',  ///< Only version 0.4 wrote these.
   retries = 'R',

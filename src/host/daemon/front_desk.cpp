@@ -120,7 +120,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .data = event.data,
                    .urgent = event.urgent,
                    .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr,
- .at_call = !event.at || event.at_call},
+                   .at_call = !event.at || event.at_call},
                   now);
   }
 }

@@ -357,10 +357,11 @@ void serve(const std::filesystem::path& folder, Platform& platform) {
   const DeviceFiles files = load_device(folder, platform.scheme());
   SignalWitness signals;
   try {
-    Daemon(folder,
-           {files.device, random_word(), files.key, files.roster, platform.on_battery(),
-            platform.work_done_at(), platform.start_clocks(files.roster->rules()), take_unstarted_mark(folder)},
-           files.next_key, platform)
+    Daemon(
+        folder,
+        {files.device, random_word(), files.key, files.roster, platform.on_battery(), platform.work_done_at(),
+         platform.start_clocks(files.roster->rules()), take_unstarted_mark(folder)},
+        files.next_key, platform)
         .run();
   } catch (const CounterBroken&) {
     // One that has been told to stop must not start again.

@@ -4,8 +4,8 @@
 #include "common/base/text.h"
 #include "device/roster/signed_roster.h"
 #include "inquiry/custody/beside_root.h"
-#include "inquiry/judge/last_stamps.h"
 #include "inquiry/issuers.h"
+#include "inquiry/judge/last_stamps.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -40,7 +40,9 @@ void read_unsealed_part(ByteView bytes, Rows& file, const Roster& roster, Cut& c
   if (!std::ranges::equal(unsealed_part(cut), bytes) || (cut.manifest.version > 1 && cut.overlooked > 0))
     throw NotProven("what the excerpt has beside its root is damaged");
   for (Finding& finding : std::exchange(cut.added, {})) {
-    const Backing backing = cut.manifest.version == 1 || is_of_last_stamps(finding) ? backing_of(finding, file, roster) : Backing::forged;
+    const Backing backing = cut.manifest.version == 1 || is_of_last_stamps(finding)
+                                ? backing_of(finding, file, roster)
+                                : Backing::forged;
     if (backing == Backing::forged)
       throw NotProven("the excerpt has a finding with no evidence, which no root covers: " +
                       finding.subject());

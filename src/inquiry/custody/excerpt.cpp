@@ -221,9 +221,7 @@ bool is_new_to(const Manifest& manifest, const Finding& finding) {
 /// What an earlier release did not look for is no lie, and readers say that such a root cannot show it.
 bool looked_for(const Manifest& manifest, const Finding& finding) {
   const FindingKind kind = finding.kind;
-  return manifest.version > (is_blind_spot(kind)                ? 2
-                                                            : kind == FindingKind::unwitnessed ? 1
-                                                                                               : 0);
+  return manifest.version > (is_blind_spot(kind) ? 2 : kind == FindingKind::unwitnessed ? 1 : 0);
 }
 
 /// An earlier version lists the sources themselves.
@@ -469,8 +467,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     adopt_seal(archive, stock, excerpt, bearing, made);
     const Shown shown = shown_with(selection, spans, readings);
     made.is_guessable = hides_unsalted_findings(made.cut.manifest, shown);
-    for (const Row& row : excerpt_header(*archive.roster(), made.cut, shown))
-      excerpt.put(row);
+    for (const Row& row : excerpt_header(*archive.roster(), made.cut, shown)) excerpt.put(row);
     for (const Row& row : made.cut.manifest.version < 3 ? early_proofs : proofs) excerpt.put(row);
     excerpt.commit();
   }

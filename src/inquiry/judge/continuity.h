@@ -14,7 +14,7 @@ struct Continuity {
   CounterBook counters;
   std::map<DeviceId, Bytes> tails;  ///< A kept `Tails` for each that has had the number.
   std::map<LogId, LastStamps> last_stamps;
-  bool heeds_flags = false;         ///< News from any other device may change it.
+  bool heeds_flags = false;  ///< News from any other device may change it.
 
   /// Its counters are kept apart.
   auto kept() { return std::tie(findings, tails, last_stamps, heeds_flags); }

@@ -67,7 +67,9 @@ class FlagBook {
   /// its manifest has the whole archive's findings.
   void read(const Archive& archive, const CoverBook& covers, std::size_t threads,
             const Catalogue* catalogue = nullptr);
-  auto kept() { return std::tie(spells_, vigils_, hearers_, readings_, journals_, astray_, stamping_, reached_); }
+  auto kept() {
+    return std::tie(spells_, vigils_, hearers_, readings_, journals_, astray_, stamping_, reached_);
+  }
 
   [[nodiscard]] bool ever_accused(DeviceId device) const { return spells_.contains(device); }
   /// Why the device may have been faulty within a minute of the occasion. Absent if nobody says so but

@@ -68,7 +68,10 @@ Judgement Dossier::on(const Entry& entry, std::size_t index, const SignatureChec
   if (signature.disowned) judgement.add(describe_disowned(entry.log.device), true);
   judgement.add(signature.caution, false);
   if (may_be_a_retry(entry, index))
-    judgement.add("it may be a retry: its issuer could not rule out an earlier try, so its event came no later than this", false);
+    judgement.add(
+        "it may be a retry: its issuer could not rule out an earlier try, so its event came no later than "
+        "this",
+        false);
   return judgement;
 }
 

@@ -10,7 +10,8 @@
 namespace meshtime::inquiry {
 namespace {
 
-constexpr std::string_view kOpening = "its device may have stopped before neighbours could check its clock again";
+constexpr std::string_view kOpening =
+    "its device may have stopped before neighbours could check its clock again";
 constexpr std::string_view kEnding = ", so it can have been as late as they first saw it";
 
 /// By the later instant, the device or its neighbours would have found a fault that came before the first.
@@ -41,11 +42,13 @@ void LastStamps::take(const Entry& entry, const std::vector<Receipt>& receipts, 
     newest_ = std::max(newest_, std::optional(trail.answer.counter));
   std::optional<Unchecked> last;
   for (const Stamp& stamp : entry.stamps) {
-    if (const auto when = rough_interval(stamp.answer); when && (!last || stamp.answer.counter > last->reading))
+    if (const auto when = rough_interval(stamp.answer);
+        when && (!last || stamp.answer.counter > last->reading))
       last = {entry.seq, stamp.answer.counter, when->latest};
   }
   if (last) newest_ = std::max(newest_, std::optional(last->reading));
-  while (!unchecked_.empty() && is_checked(unchecked_.front().reading, newest_, rules)) unchecked_.pop_front();
+  while (!unchecked_.empty() && is_checked(unchecked_.front().reading, newest_, rules))
+    unchecked_.pop_front();
   std::set<DeviceId> dating;
   for (const Receipt& receipt : receipts) {
     if (age_by(receipt, entry) <= kLongestCopying) dating.insert(receipt.holder);
@@ -54,7 +57,8 @@ void LastStamps::take(const Entry& entry, const std::vector<Receipt>& receipts, 
   if (last && std::ssize(dating) > rules.tolerated_faults) unchecked_.push_back(*last);
 }
 
-void LastStamps::finish(const LastStamps& journal, MeshTime signed_until, bool was_cut_short, const MineRules& rules) {
+void LastStamps::finish(const LastStamps& journal, MeshTime signed_until, bool was_cut_short,
+                        const MineRules& rules) {
   was_cut_short_ = was_cut_short;
   std::erase_if(unchecked_, [&](const Unchecked& each) {
     return is_checked(each.reading, std::max(newest_, journal.newest_), rules) ||
@@ -67,9 +71,11 @@ void LastStamps::report(const LogId& log, const FlagBook& flags, const Report& r
   const auto heard = flags.readings().find(log);
   Runs runs(report);
   for (const auto& [seq, reading, time] : unchecked_) {
-    if (heard != flags.readings().end() && is_checked(reading, std::optional(heard->second.latest), rules)) continue;
+    if (heard != flags.readings().end() && is_checked(reading, std::optional(heard->second.latest), rules))
+      continue;
     if (was_cut_short_ || is_checked(time, std::optional(flags.reached()), rules))
-      runs.add({log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kOpening).append(kEnding)});
+      runs.add(
+          {log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kOpening).append(kEnding)});
   }
   runs.flush();
 }

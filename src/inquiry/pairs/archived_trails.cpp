@@ -10,14 +10,17 @@ namespace {
 
 /// Two that share no neighbourhood may both lie, and make up a link, and only a survey shows who does. A
 /// forger could name a roster from before any survey, so the newest stands in for that.
-bool may_be_made_up(DeviceId one, DeviceId other, const Roster& named, const Roster& newest, Believed believed) {
+bool may_be_made_up(DeviceId one, DeviceId other, const Roster& named, const Roster& newest,
+                    Believed believed) {
   const Neighbourhoods then(named, newest);
   const Neighbourhoods survey(then.is_surveyed(one) && then.is_surveyed(other) ? named : newest, newest);
   // A vehicle is in no survey, and a gap says when it takes one's word.
   const auto is_placed = [&](DeviceId each) {
     return survey.is_surveyed(each) || newest.entry(each).value_or(RosterEntry{}).vehicle;
   };
-  return survey.are_apart(one, other) || (believed == Believed::surveyed_links && newest.rules().tolerated_faults > 0 && !(is_placed(one) && is_placed(other)));
+  return survey.are_apart(one, other) ||
+         (believed == Believed::surveyed_links && newest.rules().tolerated_faults > 0 &&
+          !(is_placed(one) && is_placed(other)));
 }
 
 std::vector<LoggedLinks> believed_links(const Entry& entry, const Roster& newest, Believed believed) {
@@ -28,7 +31,9 @@ std::vector<LoggedLinks> believed_links(const Entry& entry, const Roster& newest
   for (LoggedLinks& trail : trails) {
     std::erase_if(trail.links, [&](const DenseLink& link) {
       const auto [known, is_new] = apart.try_emplace(link.device);
-      if (is_new) known->second = may_be_made_up(entry.log.device, link.device, named ? *named : newest, newest, believed);
+      if (is_new)
+        known->second =
+            may_be_made_up(entry.log.device, link.device, named ? *named : newest, newest, believed);
       return known->second;
     });
   }

@@ -14,8 +14,8 @@ class Archive;
 /// At least those of a device's soundly signed trails whose `time` is in the span.
 using TrailSource = std::function<std::vector<LoggedLinks>(DeviceId, Interval<Nanos>)>;
 
-/// A bundle of 0.5 went by every link, even between devices that the survey puts apart, and one of 0.6 by any that it
-/// does not.
+/// A bundle of 0.5 went by every link, even between devices that the survey puts apart, and one of 0.6 by any
+/// that it does not.
 enum class Believed : std::uint8_t { surveyed_links, possible_links, every_link };
 
 /// Remembers the trails that it has lately read, so it is not thread-safe.

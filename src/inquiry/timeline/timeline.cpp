@@ -55,7 +55,7 @@ void sort_events(std::vector<Event>& events, PairBook* pairs) {
 
 bool is_same_instant(const Timing& first, const Timing& second) {
   return first.device == second.device && first.answer == second.answer &&
- first.no_later_than == second.no_later_than;
+         first.no_later_than == second.no_later_than;
 }
 
 /// Works out each row's claims. Inside it, a row is known by its place among those that are not in doubt.
@@ -172,7 +172,8 @@ class Orderer {
     for (auto run = own.unordered.rbegin(); run != own.unordered.rend() && run->last + 1 == end; ++run)
       end = run->first;
     if (end > 0) own.surely_after = trusted_[end - 1];
-    for (std::size_t below = at + 1; !own.surely_after && !follows_none(at) && below < trusted_.size() && timed(below);
+    for (std::size_t below = at + 1;
+         !own.surely_after && !follows_none(at) && below < trusted_.size() && timed(below);
          below = instant_of(below).last + 1) {
       if (before(below, at)) own.surely_after = trusted_[below];
     }
@@ -223,8 +224,7 @@ std::optional<ShownTime> shown_time(const Timing& timing) {
   const bool is_proven = !timing.in_doubt && !timing.no_later_than;
   const auto& truth = answer.true_interval;
   if (!answer.anchored && truth && in_range(truth))
-    return ShownTime{{truth->earliest.ns, truth->latest.ns},
-                     is_proven && utc_is_known(truth->latest.ns)};
+    return ShownTime{{truth->earliest.ns, truth->latest.ns}, is_proven && utc_is_known(truth->latest.ns)};
   const auto mesh = timing.estimate ? timing.estimate : rough_interval(answer);
   if (!mesh) return std::nullopt;
   return ShownTime{{mesh->earliest.ns, mesh->latest.ns},

@@ -25,8 +25,8 @@ class CatchUp {
 
   /// Neighbours in reach are still listing or returning entries, so a short wait may find a retry key.
   [[nodiscard]] bool is_under_way() const;
-  /// A neighbour in reach has entries that are not coming back, or has not told a disk that has lost some what
-  /// it holds.
+  /// A neighbour in reach has entries that are not coming back, or has not told a disk that has lost some
+  /// what it holds.
   [[nodiscard]] bool is_held_up() const { return restorer_.is_held_up() || awaits_a_list(); }
   /// At most one known neighbour has not answered, and all that the others listed is back. Each stamp has two
   /// holders, so only one that was left with strangers can be missing.
@@ -34,9 +34,13 @@ class CatchUp {
   [[nodiscard]] bool will_end_by(Uptime then) const { return restorer_.will_end_by(then); }
   [[nodiscard]] bool has_lost_some() const { return remembered_ || restorer_.restored() > 0; }
   /// This start is the first with its key.
-  [[nodiscard]] bool is_first_start() const { return context_.is_new() && store_.was_empty() && !has_lost_some(); }
+  [[nodiscard]] bool is_first_start() const {
+    return context_.is_new() && store_.was_empty() && !has_lost_some();
+  }
   /// The disk is empty or old, or may be.
-  [[nodiscard]] bool has_forgotten() const { return has_lost_some() || (store_.was_empty() && !context_.is_new()); }
+  [[nodiscard]] bool has_forgotten() const {
+    return has_lost_some() || (store_.was_empty() && !context_.is_new());
+  }
   /// In a crowd the radio has partners, who need not be the old holders. So a disk that has lost entries asks
   /// for all those that its neighbours hear, a few at a time.
   [[nodiscard]] std::vector<DeviceId> to_seek() const;

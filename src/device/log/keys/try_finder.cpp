@@ -57,7 +57,8 @@ void TryFinder::keep_forgetful_row() {
 
 bool TryFinder::may_have_missed() const {
   if (!opened_ || context_.now < forgetful_until_ || (catch_up_.has_forgotten() && !loss_noted_) ||
-      !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() || !context_.disk.read_failure().empty())
+      !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() ||
+      !context_.disk.read_failure().empty())
     return true;
   if (catch_up_.is_first_start()) return false;
   // No disk can tell by itself that it is old, and a vehicle never meets all its holders again.
@@ -127,9 +128,9 @@ void TryFinder::on_miss(Search search, bool met_damage) {
       !search.request.urgent && took > std::max(search.stall, kLookAgainAfter))
     search.give_up_at = search.give_up_at + (took - std::exchange(search.stall, took));
   const Uptime limit = search.began + search.stall + CatchUp::kLongestForALog;
-  const bool is_worth_more =
-      !search.request.urgent &&
-      (catch_up_.will_end_by(limit) || (catch_up_.is_held_up() && obstacle().empty() && context_.now + kLookAgainAfter < limit));
+  const bool is_worth_more = !search.request.urgent &&
+                             (catch_up_.will_end_by(limit) || (catch_up_.is_held_up() && obstacle().empty() &&
+                                                               context_.now + kLookAgainAfter < limit));
   if (is_worth_more) search.give_up_at = std::max(search.give_up_at, context_.now + kLookAgainAfter);
   if (context_.now >= search.give_up_at || search.began < cut_off_ ||
       (search.settled && is_settled() && !may_mend))
