@@ -34,3 +34,5 @@ On a slow radio, most devices' last stamps before a blackout have the caution. A
 `suspects/step_before_a_blackout_is_proven.py` now passes whether or not the neighbours notice first. Open: `inquiry/step_before_a_fall_is_proven.py`, which is simulated, and so does not race.
 
 Dating by a receipt's own interval at first gave a sound archive of 0.1 this caution, as its receipts never tell an age. `inquiry_old_version` showed that. They are now passed over, so stamps of 0.1 do not get it.
+
+**Since then.** The conditions on the start's end and on 20 ms [have since gone](../../archive/one-verdict-for-every-reader.md), and that case passes.

@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools (a model).
 **Cost.** In an archive that was ever damaged, they judge the neighbours too.
 
 **Test.** `tests/bugs/inquiry/damage_hides_an_accusation_in_silence.py`.
+
+**Since then.** `compare` now [gives no order](../../archive/one-verdict-for-every-reader.md) there.

@@ -15,3 +15,5 @@ Found by a reviewer of the inquiry (a model).
 Asking for a third device that names both ends would need no survey, but only takes one more forger, so it was not built. No rule can stop neighbours that rewrite their journals in turn: they can sign exactly what they would have logged with another offset between their counters. That, and mines with no survey, stay open.
 
 **Test.** `tests/bugs/inquiry/a_link_forged_at_both_ends.py`. `trails_forged_in_turn.py` and `test_pairs.py` hold the gap with trails to their old limits. `gap_with_trails_forged_at_both_ends.py` forges that gap.
+
+**Since then.** A mine with no survey now [gets no such gap](../../archive/one-verdict-for-every-reader.md).
