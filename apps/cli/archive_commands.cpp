@@ -117,13 +117,14 @@ int export_span(const Archive& archive, const Selection& selection, const Argume
   const Excerpted made = write_excerpt(archive, selection, out.path(), jobs_of(arguments));
   const int code = warn_of_missing(made.missing, *archive.roster(), arguments.json());
   if (made.records == 0) throw NotProven("the archive holds no record in that span");
-  warn_if_guessable(made);
+  if (!arguments.json()) warn_if_guessable(made);
   if (arguments.json()) {
     print(Json::object()
               .set("records", made.records)
               .set("files", Json::array().push(out.path().string()))
               .set("root", to_hex(root_of(made.cut.manifest)))
               .set("sealed", made.cut.sealed == true)
+              .set("guessable", made.is_guessable)
               .set("missing", to_json(made.missing, *archive.roster())));
   } else {
     print_row("Excerpt", fmt::format("{}, with {} records", arguments.text("--out"), made.records));

@@ -65,7 +65,7 @@ int run_bundle(const Arguments& arguments) {
   for (const auto& [name, text] : made.files) put(draft.path() / name, bytes_of(text));
   put_verifier(draft.path() / kVerifierFolder);
   publish(draft.path(), out);
-  warn_if_guessable(excerpt);
+  if (!arguments.json()) warn_if_guessable(excerpt);
   // What is wrong with the archive's seals does not show in the excerpt.
   for (const Finding& finding : excerpt.missing) {
     if (finding.log != kWholeArchive ||
@@ -81,6 +81,7 @@ int run_bundle(const Arguments& arguments) {
               .set("sound", made.verdict.is_sound())
               .set("root", to_hex(root_of(excerpt.cut.manifest)))
               .set("sealed", excerpt.cut.sealed == true)
+              .set("guessable", excerpt.is_guessable)
               .set("missing", to_json(made.missing, *archive.roster())));
   } else {
     print_row("Bundle", fmt::format("{}, with {} events; start at its README.html", arguments.text("--out"),

@@ -88,8 +88,7 @@ class Follower {
         continue;
       }
       position_ = each.position;
-      if (each.signature && each.verdict.in_doubt && !each.is_fork && !wants_news_)
-        told_.add(each.id, each.count);
+      if (each.signature && each.verdict.in_doubt && !each.is_fork) told_.add(each.id, each.count);
       heed_other_tries(each, rivals);
       if (wants_news_ || !each.is_fork) print(line_of(each.is_fork ? "fork" : "event", each));
     }
@@ -255,12 +254,23 @@ class Follower {
     return stamp;
   }
 
+  /// A later try was no event, and the judgement may have seen stamps that this has not.
+  void keep_only_events(std::set<StampId>& ids) {
+    Batch keyed{.start = position_.after, .end = position_.after};
+    std::erase_if(ids, [&](const StampId& id) {
+      if (told_.ids().contains(id)) return false;
+      std::optional<Arrived> stamp = look_up(archive_, *covers_, id);
+      if (stamp && !stamp->names.empty()) keyed.stamps.push_back(*stamp);
+      return !stamp;
+    });
+    for (const auto& [id, first] : tries_.value().take(keyed).firsts) ids.erase(id);
+  }
+
   /// Once all events are told.
   void tell_doubts() {
     if (docket_.roster_head() != archive_.roster()->head()) return;
     std::set<StampId> standing = docket_.doubted();
-    if (docket_.covers(position_.after.count + 1))
-      std::erase_if(standing, [&](const StampId& id) { return !look_up(archive_, *covers_, id); });
+    keep_only_events(standing);
     told_.take_over(standing);
     for (const auto& [id, count] : std::map(told_.ids())) {
       if (standing.contains(id) || !docket_.covers(count)) continue;
@@ -268,9 +278,11 @@ class Follower {
       const auto event = retried_.contains(id) || docket_.earlier_try(id) ? std::nullopt : judged(id);
       if (event && !event->verdict.in_doubt) print(news_of("cleared", *event));
     }
+    const bool tells_all = std::exchange(owes_all_doubts_, false);
     for (const StampId& id : standing) {
-      if (told_.ids().contains(id)) continue;
+      const bool is_known = told_.ids().contains(id) || retried_.contains(id);
       told_.add(id, 0);
+      if (is_known && !tells_all) continue;
       if (const auto event = judged(id); event && event->verdict.in_doubt) print(news_of("doubt", *event));
     }
   }
@@ -315,7 +327,8 @@ class Follower {
   bool has_new_sources_ = true;
 
   Docket docket_;
-  Told told_{wants_news_ ? 0 : start_.told};
+  Told told_{start_.told};
+  bool owes_all_doubts_ = wants_news_;
   std::set<StampId> retried_;  ///< In doubt only because another try of the event may have come first.
   std::optional<std::pair<archive::Cursor, Digest>> judged_;
   HostTime judge_at_;  ///< While it is judging, when that began.

@@ -9,7 +9,12 @@ class Judgement(Case):
         rows = self.timeline(self.archive)
         self.assertLessEqual(self.truth.keys(), {row["id"] for row in rows})
         broken = self.blast_stamp(faulty=True).split("-")[0]
-        self.assertEqual({row["device"] for row in rows if row["caution"]}, {broken})
+        last_stamps = [row for row in rows if row["caution"].startswith("unwitnessed: its device may have stopped")]
+        for truth in (self.truth[row["id"]] for row in last_stamps):
+            self.assertFalse((self.disks / truth["device"]).exists(), "only a buried device's are unchecked")
+            self.assertLess(max(int(each["true_ns"]) for each in self.truth.values()
+                                if each["device"] == truth["device"]) - int(truth["true_ns"]), 5.6e9)
+        self.assertEqual({row["device"] for row in rows if row["caution"] and row not in last_stamps}, {broken})
         times = [int(self.truth[row["id"]]["true_ns"]) if row["id"] in self.truth else None for row in rows]
         for number, (row, time) in enumerate(zip(rows, times)):
             if time is None:

@@ -10,6 +10,8 @@
 namespace meshtime::inquiry {
 namespace {
 
+/// Where even a clean stop leaves a log open, a holder that had the stamp this soon is enough.
+constexpr Nanos kPrompt = 20 * kMillisecond;
 constexpr std::string_view kOpening =
     "its device may have stopped before neighbours could check its clock again";
 constexpr std::string_view kEnding = ", so it can have been as late as they first saw it";
@@ -44,14 +46,16 @@ void LastStamps::take(const Entry& entry, const std::vector<Receipt>& receipts, 
   for (const Stamp& stamp : entry.stamps) {
     if (const auto when = rough_interval(stamp.answer);
         when && (!last || stamp.answer.counter > last->reading))
-      last = {entry.seq, stamp.answer.counter, when->latest};
+      last = {entry.seq, stamp.answer.counter, when->latest, entry.version() > 2};
   }
   if (last) newest_ = std::max(newest_, std::optional(last->reading));
   while (!unchecked_.empty() && is_checked(unchecked_.front().reading, newest_, rules))
     unchecked_.pop_front();
   std::set<DeviceId> dating;
   for (const Receipt& receipt : receipts) {
-    if (age_by(receipt, entry) <= kLongestCopying) dating.insert(receipt.holder);
+    const Nanos age = age_by(receipt, entry);
+    if (age <= kLongestCopying) dating.insert(receipt.holder);
+    if (age <= kPrompt && last && !last->can_be_closed) last.reset();
   }
   // If its counter failed, its neighbours are sound. One that too few have dated has a caution already.
   if (last && std::ssize(dating) > rules.tolerated_faults) unchecked_.push_back(*last);
@@ -70,10 +74,10 @@ void LastStamps::report(const LogId& log, const FlagBook& flags, const Report& r
   const MineRules& rules = flags.roster().rules();
   const auto heard = flags.readings().find(log);
   Runs runs(report);
-  for (const auto& [seq, reading, time] : unchecked_) {
+  for (const auto& [seq, reading, time, can_be_closed] : unchecked_) {
     if (heard != flags.readings().end() && is_checked(reading, std::optional(heard->second.latest), rules))
       continue;
-    if (was_cut_short_ || is_checked(time, std::optional(flags.reached()), rules))
+    if (was_cut_short_ || (can_be_closed && is_checked(time, std::optional(flags.reached()), rules)))
       runs.add(
           {log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kOpening).append(kEnding)});
   }

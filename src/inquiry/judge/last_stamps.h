@@ -33,8 +33,9 @@ class LastStamps {
     Seq seq = 0;
     Counter reading;
     MeshTime time;
+    bool can_be_closed = true;  ///< By a head. No log of 0.4 or earlier can.
 
-    auto kept() { return std::tie(seq, reading, time); }
+    auto kept() { return std::tie(seq, reading, time, can_be_closed); }
   };
 
   std::optional<Counter> newest_;

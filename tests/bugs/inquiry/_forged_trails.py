@@ -23,14 +23,14 @@ event = [{{at_s = 71, do = "burst", stamps_each = 6, within_s = 0.1}}]
 """
 
 
-def judge(folder: Path, *chosen: str, with_trails: bool, surveyed: bool = True) -> None:
+def judge(folder: Path, *chosen: str, with_trails: bool, surveyed: bool = True, other: int = LAST) -> None:
     """The gap must hold the true one, and so must that with trails if it is asked for."""
     (folder / "drive.csv").write_text(f"tunnel,from,to,length_m\ndrive,portal,,{30 * LAST}\n")
     (folder / "mine.toml").write_text(SCENARIO)
     Simulation(folder / "mine.toml", folder / "mine", "--keep-disks", "--set", f"roster.surveyed={int(surveyed)}")
     stamps = {int(row["device"]): row for row in rows(folder / "mine/stamps.csv") if row["issued_ns"]}
     # The issuer with the lower number in the roster is the ruler.
-    far, near = sorted((0, LAST), key=lambda device: int(stamps[device]["id"].split("-")[0]))
+    far, near = sorted((0, other), key=lambda device: int(stamps[device]["id"].split("-")[0]))
     gap = int(stamps[near]["true_ns"]) - int(stamps[far]["true_ns"])
     wrong = []
     plots: dict[str, list[int]] = {"nobody": [], "one neighbour": [abs(near - 1)],
@@ -44,7 +44,7 @@ def judge(folder: Path, *chosen: str, with_trails: bool, surveyed: bool = True) 
                  mine, SEED, forger, *((near, -LIE_NS - 8000) if forger == far else (far, LIE_NS)))
         text("collect", archive := mine / "archive", mine / "devices", "--roster", mine / "roster")
         found = meshtime.compare(stamps[far]["id"], stamps[near]["id"], archive=archive)
-        assert forgers or (found.with_trails_least_ns is not None and not found.in_doubt), found
+        assert forgers or ((found.with_trails_least_ns is not None or not surveyed) and not found.in_doubt), found
         gaps = {found.basis: (found.gap_least_ns, found.gap_most_ns)}
         if with_trails:
             gaps["trails"] = found.with_trails_least_ns, found.with_trails_most_ns

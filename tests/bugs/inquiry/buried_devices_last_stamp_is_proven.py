@@ -3,21 +3,19 @@
 Right: the timeline, an excerpt and a bundle give its last stamps a caution, and the sound devices' stamps none.
 """
 
-import shutil
 from pathlib import Path
 
 from _tunnel import collected
-from rig import SOURCE, require, rows, run, text
+from rig import SOURCE, require, rows, run
 from rig.inquiry import meshtime_run
 
 
 def case(folder: Path) -> None:
-    _, stamps = collected(folder, 200, """
+    archive, stamps = collected(folder, 200, """
         {at_s = 90, do = "clock_fault", devices = [5], step_us = -5000, for_s = 1},
         {at_s = 90.01, do = "burst", devices = [1, 5, 8], stamps_each = 2, within_s = 0.01},
         {at_s = 90.07, do = "kill", devices = [5]}""")
-    shutil.rmtree(folder / "mine/devices/5")
-    text("collect", archive := folder / "left", folder / "mine/devices", "--roster", folder / "mine/roster")
+    assert not (folder / "mine/devices/5").exists()
     meshtime_run("seal", archive)
     meshtime_run("bundle", archive, "--out", folder / "bundle")
     meshtime_run("timeline", archive, "--csv", folder / "all.csv")

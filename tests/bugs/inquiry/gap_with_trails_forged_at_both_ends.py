@@ -1,4 +1,4 @@
-"""With no survey, two devices make up a link between them. The gap with trails, beside the proven one, misses."""
+"""With no survey, two devices make up a link between them. No gap with trails may miss."""
 
 from pathlib import Path
 
