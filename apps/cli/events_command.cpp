@@ -269,20 +269,22 @@ class Follower {
   /// Once all events are told.
   void tell_doubts() {
     if (docket_.roster_head() != archive_.roster()->head()) return;
-    std::set<StampId> standing = docket_.doubted();
+    std::set<StampId> standing;
+    for (const auto& [id, is_charged] : docket_.doubted()) standing.insert(id);
     keep_only_events(standing);
     told_.take_over(standing);
     for (const auto& [id, count] : std::map(told_.ids())) {
       if (standing.contains(id) || !docket_.covers(count)) continue;
       told_.remove(id);
+      charged_.erase(id);
       const auto event = retried_.contains(id) || docket_.earlier_try(id) ? std::nullopt : judged(id);
       if (event && !event->verdict.in_doubt) print(news_of("cleared", *event));
     }
-    const bool tells_all = std::exchange(owes_all_doubts_, false);
     for (const StampId& id : standing) {
       const bool is_known = told_.ids().contains(id) || retried_.contains(id);
       told_.add(id, 0);
-      if (is_known && !tells_all) continue;
+      const bool is_news = wants_news_ && docket_.doubted().at(id) && charged_.insert(id).second;
+      if (is_known && !is_news) continue;
       if (const auto event = judged(id); event && event->verdict.in_doubt) print(news_of("doubt", *event));
     }
   }
@@ -328,7 +330,8 @@ class Follower {
 
   Docket docket_;
   Told told_{start_.told};
-  bool owes_all_doubts_ = wants_news_;
+  std::set<StampId>
+      charged_;  ///< With news, a doubt has a line of its own in each run, even if its event's said so.
   std::set<StampId> retried_;  ///< In doubt only because another try of the event may have come first.
   std::optional<std::pair<archive::Cursor, Digest>> judged_;
   HostTime judge_at_;  ///< While it is judging, when that began.

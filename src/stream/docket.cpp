@@ -9,7 +9,7 @@ namespace {
 
 using namespace inquiry;
 
-std::set<StampId> doubted_of(DeviceId device, const Verdicts& verdicts, const Judge& judge) {
+std::map<StampId, bool> doubted_of(DeviceId device, const Verdicts& verdicts, const Judge& judge) {
   const Archive& archive = judge.archive();
   Volume volume = archive.volume(device);
   archive::Places places;
@@ -21,7 +21,7 @@ std::set<StampId> doubted_of(DeviceId device, const Verdicts& verdicts, const Ju
   if (std::ranges::any_of(archive.roster()->keys(device), &KeyTerm::revoked)) {
     for (const LogSpan& span : volume.logs(device)) places[span.log].add({span.first, span.end});
   }
-  std::set<StampId> doubted;
+  std::map<StampId, bool> doubted;
   const Verifier verifier(archive.roster());
   const auto take = [&](const Entry& entry) {
     if (entry.stamps.empty() || !is_signed(verifier, entry)) return;
@@ -29,7 +29,8 @@ std::set<StampId> doubted_of(DeviceId device, const Verdicts& verdicts, const Ju
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       Event event = verdicts.stated(entry, index);
       verdicts.judge(event, entry, signature);
-      if (event.timing.in_doubt) doubted.insert(event.id);
+      if (event.timing.in_doubt)
+        doubted.emplace(event.id, verdicts.dossier().on(entry, index, signature).in_doubt);
     }
   };
   for (const auto& [log, wanted] : places) {
@@ -44,7 +45,7 @@ Docket::Docket(const Archive& archive, std::size_t threads) {
   const Judge judge(archive, threads);
   const std::vector<DeviceId> devices = archive.devices();
   for (const DeviceId device : devices) devices_[device];
-  std::vector<std::set<StampId>> shares(devices.size());
+  std::vector<std::map<StampId, bool>> shares(devices.size());
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     const DeviceId device = devices[job];
     Dossier dossier = judge.dossier(device, !archive.notes(device).empty());
@@ -52,7 +53,7 @@ Docket::Docket(const Archive& archive, std::size_t threads) {
     devices_.at(device) = std::make_unique<Verdicts>(judge, device, std::move(dossier), std::move(notes));
     shares[job] = doubted_of(device, *devices_.at(device), judge);
   });
-  for (std::set<StampId>& share : shares) doubted_.merge(share);
+  for (std::map<StampId, bool>& share : shares) doubted_.merge(share);
   count_ = archive.snapshot()->cursor().count;
   roster_head_ = archive.roster()->head();
   flags_ = judge.flags();

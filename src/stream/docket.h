@@ -21,14 +21,15 @@ class Docket {
   /// Whether it had the item with that count before it.
   [[nodiscard]] bool covers(std::uint64_t count) const { return count <= count_; }
   [[nodiscard]] const Digest& roster_head() const { return roster_head_; }
-  [[nodiscard]] const std::set<StampId>& doubted() const { return doubted_; }
+  /// Each with whether that is for more than its other tries.
+  [[nodiscard]] const std::map<StampId, bool>& doubted() const { return doubted_; }
 
  private:
   std::uint64_t count_ = 0;
   Digest roster_head_{};
   std::optional<inquiry::FlagBook> flags_;
   std::map<DeviceId, std::unique_ptr<inquiry::Verdicts>> devices_;
-  std::set<StampId> doubted_;
+  std::map<StampId, bool> doubted_;
 };
 
 }  // namespace meshtime::stream

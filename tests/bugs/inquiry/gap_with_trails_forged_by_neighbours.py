@@ -1,12 +1,12 @@
-"""Two neighbours both rewrite the link between them, each as it would have logged it with another offset.
+"""Two issuers and their neighbours rewrite their links, each as it would have logged them with another offset.
 
-Their journals are then those of two sound devices whose stamps were that much further apart.
+Their journals are then those of sound devices whose stamps were that much further apart.
 """
 
 from pathlib import Path
 
-from _forged_trails import judge
+from _forged_trails import LAST, judge
 
 
 def case(folder: Path) -> None:
-    judge(folder, "both issuers", with_trails=True, other=1)
+    judge(folder, "a whole neighbourhood", with_trails=True, other=LAST - 1)
