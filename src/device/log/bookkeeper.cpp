@@ -15,6 +15,7 @@ Bookkeeper::Bookkeeper(Context& shared, net::Net& carrier, CopyLimits limits)
              .on_died_or_revived = [this] { watch.tell_all(); }}) {}
 
 void Bookkeeper::on_loaded() {
+  network.surroundings.recall(store.strays());
   keys.open();
   issuer.on_loaded();
   store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
@@ -65,7 +66,6 @@ void Bookkeeper::on_round(const net::Advert& advert, Nanos date) {
 }
 
 void Bookkeeper::on_opening() {
-  far_places.forget();
   mover.on_opening();
 }
 
@@ -88,7 +88,7 @@ void Bookkeeper::run_copies() {
   near.run();
   restorer.run();
   watch.run();
-  far_places.run();
+  if (store.loaded()) store.set_strays(network.surroundings.strays());
   clearance.run();
   archive_watch.run();
   ledger.run();

@@ -40,8 +40,8 @@ class Bookkeeper {
   LogStore store;
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes, network.lifeline};
-  FarPlaces far_places{context, store, replicator, network.surroundings};
-  Ledger ledger{context, store, network.surroundings, far_places,
+  Topology topology{context, network.surroundings};
+  Ledger ledger{context, store, network.surroundings, topology,
     {.on_issuer_absent = [this](const LogId& log) { archive_watch.adopt(log); },
      .on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
   ArchiveWatch archive_watch{context, store, archives, ledger, [this](const LogId& log) { mover.wake(log); }};
@@ -57,6 +57,7 @@ class Bookkeeper {
       network.forwarder,
       {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
        .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
+       .neighbour_lists = [this] { return network.surroundings.signed_lists(); },
        .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
   OverdueCopies overdue{context, store};
@@ -64,7 +65,7 @@ class Bookkeeper {
   HolderWatch watch{context, store, replicator, restorer, catch_up, network.surroundings, ledger, archive_watch};
   Relapses relapses{context, store, replicator, ledger};
   Mover mover{context,    store,
-              replicator, network.surroundings,
+              replicator, network.surroundings, topology,
               archives,   archive_watch,
               watch,      ledger,     [this] {
         return issuer.sign_checkpoint(); }};

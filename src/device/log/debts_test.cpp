@@ -428,7 +428,7 @@ TEST_F(Hairpin, ADeviceThatSleptThroughANewCrosscutCallsNothingClearAsItWakes) {
   }
 }
 
-TEST_F(Hairpin, DISABLED_ACrosscutIsRememberedThoughOneEndDiesAndTheOtherRestarts) {
+TEST_F(Hairpin, ACrosscutIsRememberedThoughOneEndDiesAndTheOtherRestarts) {
   has_crosscut = true;
   mesh.run(LogMesh::kUntilAllIsWritten);
   ASSERT_EQ(mesh.report(0).exposed, 1U);

@@ -208,7 +208,7 @@ TEST_P(Crosscut, IsToldThoughItsNewsHasFirstComeTheLongWayRound) {
   expect_exposed_for(30 * kSecond);
 }
 
-TEST_P(Crosscut, DISABLED_IsLearntByAnIssuerThatMissedItsNews) {
+TEST_P(Crosscut, IsLearntByAnIssuerThatMissedItsNews) {
   mesh.run(5 * kClearWithin);
   is_open = mesh.nodes[0].deaf = true;
   mesh.run(3 * kSecond);

@@ -84,6 +84,8 @@ class Air {
   /// Whether `send` takes parcels for this gateway although it is no peer, as it is overheard in a packed
   /// room on one channel. Each hop there takes everybody's air. Nothing proves that it hears this device.
   [[nodiscard]] virtual bool can_call(DeviceId gateway) const = 0;
+  /// Whether so many are in range that only some are peers.
+  [[nodiscard]] virtual bool is_in_a_crowd() const = 0;
   /// The bytes of a message that fit one frame.
   [[nodiscard]] virtual std::size_t frame_payload() const = 0;
   /// About how long a message of this size takes to reach a neighbour. It grows in a crowd. Derive waits from

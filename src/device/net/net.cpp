@@ -3,7 +3,6 @@
 namespace meshtime::net {
 namespace {
 
-constexpr std::uint8_t kHopsOfAnOpening = 10;
 /// Anybody can make one up.
 constexpr Nanos kOpeningsApart = 60 * kSecond;
 /// Neighbours pass the same one on for about this long.
@@ -55,6 +54,7 @@ void Net::on_opening(std::uint8_t hops_left) {
     if (context_.now < next_opening_) return;
     waiting_opening_.reset();
     next_opening_ = context_.now + kOpeningsApart;
+    surroundings.note_opening(hops_left, context_.now);
     owner_.on_opening();
   }
   opening_hops_ = hops_left;

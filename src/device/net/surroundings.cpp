@@ -4,8 +4,6 @@
 #include <bit>
 #include <set>
 
-#include "device/net/tunnels.h"
-
 namespace meshtime::net {
 namespace {
 
@@ -14,7 +12,12 @@ constexpr Nanos kForgetAfter = 20 * kSecond;
 constexpr Nanos kMayBeBackWithin = 4 * kSecond;
 constexpr Nanos kTellWithin = 3 * kSecond;
 constexpr int kTellings = 4;
-constexpr std::size_t kMaxSlopes = 64;
+constexpr std::size_t kLongestList = 512;  // Bytes.
+constexpr std::size_t kMaxSurveyed = 64;
+/// A doubt may have come and been missed in so long a pause.
+constexpr Nanos kLongPause = 12 * kSecond;
+/// News of one opening reaches those around it within this.
+constexpr Nanos kSameOpening = 30 * kSecond;
 /// In devices: a fall, and the way from an issuer to the further of two holders.
 constexpr std::size_t kReachOfADoubt = 26;
 /// A link at the edge of range passes over a few surveyed ones.
@@ -28,25 +31,17 @@ constexpr double kCostOfLeftBehind = 2;
 constexpr double kCostOfStrangers = 4;
 constexpr double kCostOfTheWrongSide = 9;
 constexpr double kCostOfNoGain = 6;
-/// For each of two hops. Every other detour ignores it, as a fall may have closed the longer way.
-constexpr double kCostOfEndingEarly = 4;
 /// Only breaks ties, as a liar can pad its list.
 constexpr double kWorthOfBeyond = 0.05;
-
-Bytes signed_list(BootId boot, ByteView list) {
-  Writer out;
-  out.raw(bytes_of("meshtime neighbours"));
-  out.word(boot);
-  out.raw(list);
-  return out.take();
-}
 
 }  // namespace
 
 void Surroundings::on_awake() {
   const Nanos gap = context_.now - std::exchange(awake_at_, context_.now);
   if (gap > std::max(2 * kSecond, 4 * context_.air.beacon_period())) listening_since_ = context_.now;
+  if (gap >= kLongPause) has_listened_ = false;
   if (context_.now < refresh_at_) return;
+  has_listened_ = has_listened_ || knows_places();
   refresh();
   review_doubt();
 }
@@ -55,6 +50,10 @@ bool Surroundings::knows_all() const {
   // With several channels, a neighbour must first be searched for.
   const Nanos searches = context_.roster().rules().ratings.channels > 1 ? 8 : 1;
   return listened() >= searches * std::max(4 * kSecond, 6 * context_.air.beacon_period());
+}
+
+bool Surroundings::trusts_survey() const {
+  return has_listened_ && doubt_ == 0 && context_.now - awake_at_ < kLongPause;
 }
 
 bool Surroundings::has_just_lost_one() const {
@@ -91,11 +90,12 @@ void Surroundings::refresh() {
       known->edition = 0;
       met_ = std::max(met_, Meeting::restarted);
       if (!vehicle_) tell_soon();
-    } else if (!peer.vehicle && known_.size() < kMaxKnown) {
+    } else if (!peer.vehicle && known_.size() < kMaxListed) {
       const auto hears_it = [&](const Known& one) { return contains(heard_by(one.device), peer.device); };
       met_ = std::max(
           met_, !vehicle_ && std::ranges::none_of(known_, hears_it) ? Meeting::stranger : Meeting::restarted);
-      known_.push_back({.device = peer.device, .in_reach = now, .boot = peer.boot});
+      known_.push_back({.device = peer.device, .in_reach = now, .boot = peer.boot, .list = {peer.device}});
+      std::erase_if(lost_, [&](const SignedList& list) { return list.device == peer.device; });
       // Vehicles that asked for lists would keep every device on a busy road telling.
       if (Path links =
               vehicle_ && !context_.is_vehicle(peer.device) ? context_.roster().links(peer.device) : Path();
@@ -104,28 +104,50 @@ void Surroundings::refresh() {
       changed = true;
     }
   }
-  if (known_.size() >= most_known_) sides_before_a_loss_ = 0;
-  most_known_ = std::max(most_known_, known_.size());
+  if (std::exchange(was_partial_, is_partial()) != is_partial() && is_unsurveyed()) changed = true;
   const Nanos keep = vehicle_ ? 0 : kForgetAfter;
   const auto is_lost = [&](const Known& known) { return now - known.in_reach > keep; };
-  if (!vehicle_ && std::ranges::any_of(known_, is_lost))
-    sides_before_a_loss_ = std::max(sides_before_a_loss_, count_sides());
+  for (const Known& known : known_) {
+    if (!vehicle_ && is_lost(known)) note_loss(known.list);
+  }
   if (std::erase_if(known_, is_lost) == 0 && !changed) return;
   ++edition_;
   locate_all();
   tell_soon();
 }
 
+void Surroundings::note_loss(SignedList last) {
+  if (lost_.size() == kMaxLost) lost_.erase(lost_.begin());
+  lost_.push_back(std::move(last));
+}
+
+void Surroundings::recall(const Path& strays) {
+  for (const DeviceId stray : strays) {
+    if (contains(strays_, stray)) continue;
+    strays_.push_back(stray);
+    if (find(stray) == nullptr) note_loss({stray});
+  }
+  doubt_version_.reset();
+}
+
+void Surroundings::note_opening(std::uint8_t hops, Uptime at) {
+  opened_at_ = at;
+  opening_hops_ = hops;
+  if (!is_unsurveyed() || hops == 0) return;
+  ++edition_;
+  tell_soon();
+}
+
 const Path& Surroundings::in_range(DeviceId anchor, const Path& links) const {
   follow_survey();
   if (!in_range_.empty() && in_range_[0] == anchor) return in_range_;
-  const std::vector<Tunnels::Stop> stops = Tunnels(context_.roster()).walk(anchor, kReachOfADoubt);
+  const std::vector<TunnelMap::Stop> stops = TunnelMap(context_).walk(anchor, kReachOfADoubt).stops;
   int range = 0;
-  for (const Tunnels::Stop& stop : stops) {
+  for (const TunnelMap::Stop& stop : stops) {
     if (contains(links, stop.device)) range = stop.distance * (anchor == context_.self() ? 1 : 2);
   }
   in_range_.clear();
-  for (const Tunnels::Stop& stop : stops) {
+  for (const TunnelMap::Stop& stop : stops) {
     if (stop.distance <= range + kEdgeOfRange) in_range_.push_back(stop.device);
   }
   return in_range_;
@@ -143,15 +165,20 @@ bool Surroundings::is_off_the_survey(DeviceId other) const {
   const Path links = context_.roster().links(anchor);
   if (other == anchor || contains(links, other)) return false;
   if (!is_placed(other)) return anchor != self;
-  const int hops = surveyed_hops(anchor, other);
-  return hops == 0 || hops > kMostHopsOfALink || !contains(in_range(anchor, links), other);
+  if (!contains(in_range(anchor, links), other)) return true;
+  const std::map<DeviceId, int> hops = survey_.hops_from(anchor, kMostHopsOfALink);
+  return !hops.contains(other);
 }
 
 void Surroundings::note_strays() {
-  std::erase_if(strays_, [&](DeviceId stray) { return !is_off_the_survey(stray); });
+  // A new survey of this place is the last word on the ways that nobody shows any more.
+  const Path links = survey_.links(context_.self());
+  const Path before = std::exchange(surveyed_links_, links);
+  const bool is_surveyed_afresh = !before.empty() && before != links;
+  std::erase_if(strays_, [&](DeviceId stray) { return is_surveyed_afresh || !is_off_the_survey(stray); });
   for (const Known& one : known_) {
     // A liar can repeat the beacons of devices that are out of range.
-    if (strays_.size() < kMaxKnown && !contains(strays_, one.device) &&
+    if (strays_.size() < kMaxListed && !contains(strays_, one.device) &&
         contains(heard_by(one.device), context_.self()) && is_off_the_survey(one.device))
       strays_.push_back(one.device);
   }
@@ -199,56 +226,68 @@ void Surroundings::locate_all() {
   }
 }
 
-void Surroundings::on_list(DeviceId from, ByteView list) {
-  Reader in(list);
-  std::vector<DeviceId> hears = read_devices(in, kMaxKnown);
-  const std::uint64_t lacked = in.varint();
+void Surroundings::on_list(DeviceId from, ByteView bytes) {
   const RadioPeer* peer = context_.peer(from);
-  if (!in.ok() || peer == nullptr) return;
+  if (peer == nullptr) return;
+  SignedList told{from, peer->boot, {bytes.begin(), bytes.end()}};
+  const std::optional<NeighbourList> list = told.read();
+  if (!list) return;
+  const Path& hears = list->hears;
   const auto place = static_cast<std::size_t>(std::ranges::find(hears, context_.self()) - hears.begin());
-  if (place < hears.size() && (lacked >> place & 1U) != 0 && context_.now >= remind_at_) {
+  if (place < hears.size() && (list->lacked >> place & 1U) != 0 && context_.now >= remind_at_) {
     remind_at_ = context_.now + kTellWithin;
     trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
   }
-  const std::uint64_t edition = in.varint();
-  const std::size_t doubt = in.rest().size() > sizeof(Signature) ? in.byte() : 0;
-  // A later version may say more before its signature.
-  in.raw(in.rest().size() - std::min(in.rest().size(), sizeof(Signature)));
-  const ByteView said = list.first(list.size() - in.rest().size());
-  const Signature signature = in.array<sizeof(Signature)>();
   const auto known = std::ranges::find(known_, from, &Known::device);
-  const bool is_news = known != known_.end() && known->boot == peer->boot && edition > known->edition;
-  if (!in.done() || !is_news || !context_.roster().verify(from, signed_list(peer->boot, said), signature))
-    return;
-  known->edition = edition;
-  known->doubt = std::min(doubt, kReachOfADoubt);
+  const bool is_news = known != known_.end() && known->boot == peer->boot && list->edition > known->edition;
+  if (!is_news || bytes.size() > kLongestList || !told.is_signed(context_.roster())) return;
+  known->edition = list->edition;
+  known->doubt = std::min(list->doubt, kReachOfADoubt);
+  known->list = std::move(told);
   doubt_version_.reset();
   if (std::exchange(known->hears, hears) != hears) locate_all();
+  // Its news may have been missed as it passed.
+  if (const auto& more = list->unsurveyed;
+      more && more->opening_hops > 0 && context_.now - more->opening_age > opened_at_ + kSameOpening)
+    note_opening(std::min(more->opening_hops, kHopsOfAnOpening) - 1, context_.now - more->opening_age);
 }
 
 void Surroundings::run() {
   if (trickle_.take(context_.now, context_.random)) tell();
 }
 
+NeighbourList Surroundings::own_list() const {
+  NeighbourList list{.edition = vehicle_ ? 0 : edition_, .doubt = doubt_};
+  for (const Known& known : known_) {
+    list.lacked |= known.hears ? 0 : std::uint64_t{1} << list.hears.size();
+    list.hears.push_back(known.device);
+  }
+  if (!is_unsurveyed()) return list;
+  auto& more = list.unsurveyed.emplace(was_partial_, Path(), opening_hops_, context_.now - opened_at_);
+  for (const SignedList& last : lost_) more.lost.push_back(last.device);
+  return list;
+}
+
 void Surroundings::tell() {
-  Writer out;
-  out.byte(static_cast<std::uint8_t>(Notice::neighbours));
-  out.varint(known_.size());
-  std::uint64_t lacked = 0;
-  for (std::size_t i = 0; i < known_.size(); ++i) {
-    out.varint(known_[i].device);
-    lacked |= known_[i].hears && !asks_all_ ? 0 : std::uint64_t{1} << i;
-  }
-  asks_all_ = false;
-  out.varint(lacked);
-  if (vehicle_ && lacked == 0) return;
-  if (!vehicle_) {
-    out.varint(edition_);
-    if (doubt_ > 0) out.byte(static_cast<std::uint8_t>(doubt_));
-    out.raw(context_.sign(signed_list(context_.boot(), out.view().subspan(1))));
-  }
-  if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = out.take()}))
+  const NeighbourList list = own_list();
+  if (vehicle_ && list.lacked == 0) return;
+  Bytes body = SignedList::of(list, context_).bytes;
+  body.insert(body.begin(), static_cast<std::uint8_t>(Notice::neighbours));
+  if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = std::move(body)}))
     tell_soon();
+}
+
+// Nobody else can give those of the lost.
+Bytes Surroundings::signed_lists() const {
+  if (vehicle_ || !knows_places()) return {};
+  Writer out;
+  const auto add = [&](const SignedList& list) {
+    if (!list.bytes.empty() && out.view().size() < context_.usual_bytes()) write_signed_list(out, list);
+  };
+  add(SignedList::of(own_list(), context_));
+  std::ranges::for_each(lost_, add);
+  std::ranges::for_each(known_, add, &Known::list);
+  return out.take();
 }
 
 double Surroundings::overlap(DeviceId one, DeviceId other) const {
@@ -290,35 +329,16 @@ std::optional<DeviceId> Surroundings::behind(DeviceId neighbour) const {
   return last;
 }
 
-// On one side, a neighbour hears all beyond this device's reach that a nearer one does.
-std::size_t Surroundings::count_sides() const {
-  const auto covers = [&](const Known& one, const Known& other) {
-    return std::ranges::all_of(heard_by(other.device), [&](DeviceId device) {
-      return device == context_.self() || find(device) != nullptr || contains(heard_by(one.device), device);
+Path Surroundings::onward_from(DeviceId first_hop, std::uint8_t detour) const {
+  const auto nearness = [&](DeviceId device) {
+    return std::ranges::count_if(context_.peers(), [&](const RadioPeer& peer) {
+      return peer.device == device || contains(heard_by(peer.device), device);
     });
   };
-  std::size_t sides = 0;
-  for (const Known& one : known_) {
-    const auto outreaches = [&](const Known& other) {
-      return covers(other, one) && (&other < &one || !covers(one, other));
-    };
-    sides += one.beyond > 0 && std::ranges::none_of(known_, outreaches) ? 1U : 0U;
-  }
-  return sides;
-}
-
-bool Surroundings::is_plain(std::size_t sides) {
-  if (vehicle_ || !knows_places() || known_.size() == kMaxKnown || sides_before_a_loss_ > sides) return false;
-  if (std::ranges::all_of(known_, [](const Known& one) { return one.hears.has_value(); }) &&
-      count_sides() <= sides)
-    return true;
-  // Each telling of a newer list may have been lost.
-  if (context_.now >= ask_all_at_) {
-    ask_all_at_ = context_.now + 2 * kTellWithin;
-    asks_all_ = true;
-    trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
-  }
-  return false;
+  const std::span<const DeviceId> next = heard_by(first_hop);
+  if (next.empty() || detour % 2 != 0) return {first_hop};
+  const DeviceId second = std::ranges::min(next, {}, nearness);
+  return nearness(second) == 1 ? Path{first_hop, second} : Path{first_hop};
 }
 
 // Each step towards it leaves behind more of this device's neighbours, or reaches more of those beyond.
@@ -352,43 +372,40 @@ std::size_t Surroundings::distance(const Known& target) const {
 
 void Surroundings::follow_survey() const {
   if (std::exchange(survey_version_, context_.roster().version()) == context_.roster().version()) return;
-  slopes_.clear();
-  hops_.clear();
+  surveyed_.clear();
   in_range_.clear();
-  branches_.reset();
 }
 
-bool Surroundings::branches() const {
+const Surroundings::Surveyed& Surroundings::surveyed_from(DeviceId start) const {
   follow_survey();
-  if (!branches_) branches_ = branches_near(context_.roster(), context_.self());
-  return *branches_;
+  if (surveyed_.size() == kMaxSurveyed && !surveyed_.contains(start)) surveyed_.clear();
+  const auto [known, fresh] = surveyed_.try_emplace(start);
+  Surveyed& from = known->second;
+  if (!fresh || !survey_.is_surveyed(context_.self())) return from;
+  const std::map<DeviceId, int> hops = survey_.hops_from(start);
+  const auto own = hops.find(context_.self());
+  if (own == hops.end()) return from;
+  from.hops = own->second;
+  for (const DeviceId neighbour : survey_.links(context_.self())) {
+    if (const auto one = hops.find(neighbour); one != hops.end()) from.rises.emplace_back(neighbour, one->second - from.hops);
+  }
+  return from;
 }
 
-int Surroundings::surveyed_hops(DeviceId one, DeviceId other) const {
-  follow_survey();
-  if (hops_.size() == kMaxSlopes) hops_.clear();
-  const auto [known, fresh] = hops_.try_emplace(std::minmax(one, other));
-  if (fresh) known->second = hops_between(context_.roster(), one, other);
-  return known->second;
+int Surroundings::rise(DeviceId neighbour, DeviceId from) const {
+  const auto& rises = surveyed_from(from).rises;
+  const auto found = std::ranges::find(rises, neighbour, &std::pair<DeviceId, int>::first);
+  return found == rises.end() ? 1 : found->second;
 }
 
-Slope Surroundings::slope(DeviceId device, const Path& behind) const {
+int Surroundings::rise(DeviceId neighbour, const Path& behind) const {
   const auto fixed = std::ranges::find_if(behind, [&](DeviceId one) { return !context_.is_vehicle(one); });
-  return slope_from(fixed == behind.end() ? context_.self() : *fixed, device);
-}
-
-Slope Surroundings::slope_from(DeviceId start, DeviceId device) const {
-  follow_survey();
-  if (slopes_.size() == kMaxSlopes && !slopes_.contains(start)) slopes_.clear();
-  const auto [known, fresh] = slopes_.try_emplace(start);
-  if (fresh) known->second = slopes(context_.roster(), start, context_.self());
-  const auto found = std::ranges::find(known->second, device, &Slope::neighbour);
-  return found == known->second.end() ? Slope{} : *found;
+  return rise(neighbour, fixed == behind.end() ? context_.self() : *fixed);
 }
 
 std::size_t Surroundings::gain(DeviceId device, const Path& behind) const {
   const Known* known = find(device);
-  if (known == nullptr || slope(device, behind).rise <= 0) return 0;
+  if (known == nullptr || rise(device, behind) <= 0) return 0;
   if (!known->distance) known->distance = distance(*known);
   return std::min(kLongestHop, *known->distance);
 }
@@ -404,15 +421,14 @@ std::optional<DeviceId> Surroundings::furthest(std::optional<DeviceId> away_from
       return earlier == peer.device || contains(*known->hears, earlier);
     };
     if (behind.empty() ? known->beyond == 0 : std::ranges::any_of(behind, is_near)) continue;
-    const Slope leads = slope(peer.device, behind);
-    if (leads.rise < 0) continue;
+    const int gained = rise(peer.device, behind);
+    if (gained < 0) continue;
     // Every other detour still ends at a tunnel's very last device.
     const DeviceId lot = known->beyond == 0 && detour % 2 == 0 ? context_.self() : peer.device;
     const auto chance = static_cast<double>(detour == 0 ? 0 : mix(lot * 256ULL + detour) % 5);
     const bool wrong_side = behind.empty() && away_from && !are_opposite(peer.device, *away_from);
     const double sum = (wrong_side ? kCostOfTheWrongSide : 0) + cost(peer, away_from.value_or(peer.device)) +
-                       cost(peer, peer.device) / 2 + chance + (leads.rise == 0 ? kCostOfNoGain : 0) +
-                       (detour % 2 == 0 ? kCostOfEndingEarly * std::min<int>(leads.ends_early_by, 2) : 0);
+                       cost(peer, peer.device) / 2 + chance + (gained == 0 ? kCostOfNoGain : 0);
     if (best && sum >= least) continue;
     best = peer.device;
     least = sum;

@@ -1,18 +1,15 @@
 // Where the neighbours lie, as far as can be told without a map.
 #pragma once
 
-#include "device/net/context.h"
-#include "device/net/slopes.h"
 #include "device/net/trickle.h"
+#include "device/net/tunnel_map.h"
 
 namespace meshtime::net {
 
 /// The fewer of this device's neighbours another one hears, the further away it is, and two that hear
-/// different ones lie on different sides. So each fixed device tells the others whom it hears. A list is
-/// signed for its sender's present start and numbered, so a liar can falsify only its own.
+/// different ones lie on different sides. So each fixed device tells the others whom it hears.
 class Surroundings {
  public:
-  static constexpr std::size_t kMaxKnown = 64;
   static constexpr std::size_t kLongestHop = 4;
 
   explicit Surroundings(Context& context) : context_(context), listening_since_(context.now) {}
@@ -46,18 +43,29 @@ class Surroundings {
   [[nodiscard]] double cost(const RadioPeer& peer, DeviceId other) const;
   /// Within the reach of a far copy, devices hear each other by a way that the survey lacks.
   [[nodiscard]] bool doubts_survey() const { return doubt_ > 0; }
-  /// See device/net/slopes.h.
-  [[nodiscard]] bool branches() const;
-  [[nodiscard]] int surveyed_hops(DeviceId one, DeviceId other) const;
+  /// It does not, and has listened for any doubt since its start or a long pause.
+  [[nodiscard]] bool trusts_survey() const;
+  /// Those that it has heard by such a way. They are saved, as the way outlasts them.
+  [[nodiscard]] const Path& strays() const { return strays_; }
+  void recall(const Path& strays);
+  /// A way has opened nearby, which matters for so many hops further.
+  void note_opening(std::uint8_t hops, Uptime at);
+  /// When a way last opened nearby, or may have done so unheard.
+  [[nodiscard]] Uptime unchanged_since() const { return std::max(opened_at_, listening_since_); }
+  /// Its own list and its neighbours', lost ones included, as many as a usual message holds.
+  [[nodiscard]] Bytes signed_lists() const;
+
+  /// 0 if the survey does not join the two nearby.
+  [[nodiscard]] int surveyed_hops(DeviceId to) const { return surveyed_from(to).hops; }
   /// By the survey: the neighbour's hops from a device nearby, less this device's. 1 if it does not say.
-  [[nodiscard]] int rise(DeviceId neighbour, DeviceId from) const { return slope_from(from, neighbour).rise; }
+  [[nodiscard]] int rise(DeviceId neighbour, DeviceId from) const;
   /// Whether the two lie on different sides, as neither hears the other.
   [[nodiscard]] bool are_opposite(DeviceId one, DeviceId other) const;
   /// The furthest of those that lie opposite to this neighbour.
   [[nodiscard]] std::optional<DeviceId> behind(DeviceId neighbour) const;
-  /// Whether the lists show that a tunnel leads out of reach on at most so many sides: 2 where it is plain,
-  /// and 1 where it ends. A side whose neighbours are lost still counts. If not, it asks for the lists again.
-  bool is_plain(std::size_t sides);
+  /// The relays that a vehicle's way must begin with. No list names a vehicle, so the first cannot tell which way
+  /// is onward.
+  [[nodiscard]] Path onward_from(DeviceId first_hop, std::uint8_t detour) const;
   /// About how many devices further from its start a hop to this neighbour takes a packet that has left those
   /// `behind`. A hop counts for at most `kLongestHop`, which limits what a liar can add.
   [[nodiscard]] std::size_t gain(DeviceId device, const Path& behind) const;
@@ -78,16 +86,26 @@ class Surroundings {
     std::uint64_t edition = 0;  ///< Of its list, if that is from this boot.
     mutable std::optional<std::size_t> distance;
     std::size_t doubt = 0;
+    SignedList list;  ///< Its bytes are empty until one has come.
+  };
+  /// Hops from one device, by the survey.
+  struct Surveyed {
+    int hops = 0;
+    std::vector<std::pair<DeviceId, int>> rises;  ///< Of this device's links.
   };
 
   [[nodiscard]] const Known* find(DeviceId device) const;
   /// The devices from here to that neighbour along the tunnels.
   [[nodiscard]] std::size_t distance(const Known& target) const;
   /// A way is taken to lead on, unless the survey says otherwise.
-  [[nodiscard]] Slope slope(DeviceId device, const Path& behind) const;
-  [[nodiscard]] Slope slope_from(DeviceId start, DeviceId device) const;
+  [[nodiscard]] int rise(DeviceId neighbour, const Path& behind) const;
+  [[nodiscard]] const Surveyed& surveyed_from(DeviceId start) const;
   void follow_survey() const;
-  [[nodiscard]] std::size_t count_sides() const;
+  /// Whether its lists must say what the survey would.
+  [[nodiscard]] bool is_unsurveyed() const { return !vehicle_ && (doubt_ > 0 || !survey_.is_surveyed(context_.self())); }
+  [[nodiscard]] bool is_partial() const { return !knows_all() || context_.air.is_in_a_crowd(); }
+  [[nodiscard]] NeighbourList own_list() const;
+  void note_loss(SignedList last);
   void refresh();
   /// Those that it could hear along the surveyed tunnels, if it is the `anchor` or lies beside that.
   [[nodiscard]] const Path& in_range(DeviceId anchor, const Path& links) const;
@@ -100,20 +118,21 @@ class Surroundings {
 
   Context& context_;
   std::vector<Known> known_;  ///< The fixed neighbours.
-  std::size_t most_known_ = 0;
-  std::size_t sides_before_a_loss_ = 0;  ///< Until it has had that many neighbours again.
-  bool asks_all_ = false;
-  Uptime ask_all_at_;
-  Path strays_;                                 ///< Heard since this start by a way that the survey lacks.
+  std::vector<SignedList> lost_;  ///< The last lists of those that it hears no more, the oldest first.
+  bool was_partial_ = true;
+  bool has_listened_ = false;
+  Uptime opened_at_;
+  std::uint8_t opening_hops_ = 0;
+  Path surveyed_links_;  ///< Its own, when the strays were last reviewed.
+  Path strays_;                                 ///< Heard by a way that the survey lacks.
   std::size_t doubt_ = 0;                       ///< How many devices further the doubt of the survey reaches.
   std::optional<std::uint32_t> doubt_version_;  ///< Of the roster, unless a list has changed since.
   std::uint64_t edition_ = 1;                   ///< Grows as `known_` changes.
+  TunnelMap survey_{context_};
   // What has been worked out from this version of the roster's survey:
   mutable std::uint32_t survey_version_ = 0;
-  mutable std::map<DeviceId, std::vector<Slope>> slopes_;  ///< By the start of the way.
-  mutable std::map<std::pair<DeviceId, DeviceId>, int> hops_;
+  mutable std::map<DeviceId, Surveyed> surveyed_;
   mutable Path in_range_;  ///< The anchor first.
-  mutable std::optional<bool> branches_;
   Trickle trickle_;
   Uptime listening_since_;
   Uptime awake_at_ = context_.now;

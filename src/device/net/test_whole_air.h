@@ -38,6 +38,7 @@ class WholeAir final : public Air {
   void seek(std::vector<DeviceId> devices) override { sought = std::move(devices); }
   [[nodiscard]] std::span<const RadioPeer> peers() const override { return heard; }
   [[nodiscard]] bool can_call(DeviceId gateway) const override { return gateway == overheard; }
+  [[nodiscard]] bool is_in_a_crowd() const override { return false; }
   [[nodiscard]] std::size_t frame_payload() const override { return payload; }
   [[nodiscard]] Nanos hop_time(std::size_t bytes) const override {
     return kMillisecond + static_cast<Nanos>(bytes) * byte_time;

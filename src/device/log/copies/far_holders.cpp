@@ -5,6 +5,8 @@
 namespace meshtime {
 namespace {
 
+using Apart = Topology::Apart;
+
 /// The rests between ways that are explored grow so slowly that an opening which is not told, as it follows
 /// another within a minute, is still found in time.
 constexpr Nanos kExploringSlowsBy = 2500 * kMillisecond;
@@ -14,122 +16,95 @@ constexpr Nanos kExploreEveryOnBattery = 600 * kSecond;
 /// A battery rests so many times as long for the sake of entries that an archive has.
 constexpr Nanos kLeisure = 24;
 constexpr Nanos kAnswerLasts = kClearWithin / 4;
-constexpr Nanos kUsualHops = FarWays::kDistance / net::Surroundings::kLongestHop + 1;
+constexpr Nanos kUsualHops = kDevicesInAFall / net::Surroundings::kLongestHop + 1;
+constexpr Nanos kScoutsPatience = 30 * kSecond;
+/// A holder that keeps nothing is passed over for this long.
+constexpr Nanos kUselessFor = 600 * kSecond;
+
+/// Null unless a device at the end of a way that can be true has answered.
+const Statement* said_at_the_end(const net::Heading& heading, const Replicator::Outcome& outcome) {
+  if (outcome.statements.empty()) return nullptr;
+  const Statement& said = outcome.statements[0];
+  if (said.way.empty() || said.way.back() != said.signer || said.logs.size() != 1) return nullptr;
+  const bool can_be = heading.follows_a_route()
+                          ? net::contains(heading.ahead, said.signer)
+                          : (heading.ahead.empty() || said.way[0] == heading.ahead[0]) &&
+                                said.short_by <= heading.onward &&
+                                net::Surroundings::kLongestHop * said.way.size() + said.short_by >= heading.onward;
+  return can_be ? &said : nullptr;
+}
 
 }  // namespace
 
-RangeSet FarHolders::hemmed_in(const LogId& log, const RangeSet& places) const {
-  const LogState& state = store_.state(log);
-  const bool was_enclosed =
-      log.boot != context_.boot() && std::ranges::any_of(state.copies, &Copy::stopped_short);
-  // A short copy adds little to an archive's.
-  const RangeSet spared = ways_.is_enclosed().value_or(was_enclosed) ? places & state.archived() : RangeSet();
-  return surroundings_.knows_places() ? spared | ways_.share_out(state, places).hemmed_in : spared;
-}
-
-RangeSet FarHolders::refuted(const LogState& state) const {
-  RangeSet places = state.far & state.stored & held_once(state.copies, Copy::Kind::far);
-  for (const Copy& one : state.copies) {
-    for (const Copy& other : state.copies) {
-      if (one.kind != Copy::Kind::far || other.kind != Copy::Kind::far) continue;
-      const RangeSet shared = places & one.held & other.held;
-      if (!shared.empty() && !poles_.too_near(one.device, &one == &other ? start_of(one.way) : other.device))
-        places = places - shared;
-    }
-  }
-  return places;
-}
-
-DeviceId FarHolders::start_of(const net::Path& way) const {
-  const DeviceId self = context_.self();
-  return !way.empty() && (moves() || context_.roster().links(self).empty()) ? way[0] : self;
-}
-
 void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::function<void()> done) {
-  FarWays::Shares shares =
-      ways_.share_out(store_.state(job.log), job.owed, progress_.failures() == 0 ? inward : std::nullopt);
-  if (shares.legs.empty()) shares = ways_.share_out(store_.state(job.log), job.owed);
-  // The job before it may have found a gap just now, which hems these entries in.
-  if (shares.legs.empty()) return review_poles(poles_.gaps(), false, done);
-  const Way way = shares.legs[0].way;
-  job.owed = std::move(shares.legs[0].places);
-  if (way.pole) {
-    const std::size_t gaps = poles_.gaps();
-    const std::optional<Poles::Route> route = poles_.route_to(*way.pole);
-    return route ? send_on_route(std::move(job), *route, way.pole, std::move(done))
-                 : review_poles(gaps, true, done);
+  const LogId log = job.log;
+  for (const DeviceId distrusted : watch_.distrusted()) topology_.shun(distrusted, kUselessFor);
+  std::optional<Topology::Leg> leg = topology_.next_leg(store_.state(log), job.owed, inward);
+  if (!leg) {
+    progress_.rest_until(context_.now + kSecond);
+    done();
+    return on_ended_();
   }
-  if (!moves()) return send_along(std::move(job), way, std::move(done));
-  // A vehicle may drive up to its far holder, so it first leaves a copy where the way begins.
-  job.heading = {net::Heading::Rule::away, {way.first_hop}};
-  progress_.begin(job, 1, replicator_.calm_hop(), context_.now);
-  replicator_.start(job, [this, job, way,
-                          done = std::move(done)](const Replicator::Outcome& outcome) mutable {
+  job.heading = leg->heading;
+  job.owed = std::move(leg->places);
+  progress_.begin(job, kUsualHops, replicator_.calm_hop(), context_.now);
+  replicator_.start(std::move(job), [this, log, heading = std::move(leg->heading),
+                                     done = std::move(done)](const Replicator::Outcome& outcome) {
     progress_.on_ended();
-    const Statement* said = outcome.by(way.first_hop);
-    job.owed = said != nullptr && said->logs.size() == 1 ? outcome.sent & said->logs[0].held : RangeSet();
-    job.owed.empty() ? conclude(way, std::nullopt, done) : send_along(std::move(job), way, std::move(done));
+    const Statement* said = conclude(heading, outcome);
+    if (said != nullptr && note(log, heading, *said, outcome.sent)) {
+      progress_.on_answer(context_.now);
+      progress_.on_round_trip(outcome.round_trip);
+    } else {
+      progress_.on_failure(context_.now, context_.random);
+      if (said != nullptr) topology_.pass_over(heading, said->signer, kUselessFor);
+    }
+    done();
+    on_ended_();
   });
 }
 
-void FarHolders::send_along(Replicator::Job job, Way way, std::function<void()> done) {
-  const std::size_t onward = ways_.onward(way.first_hop);
-  job.heading = {net::Heading::Rule::away, ways_.start_of(way), 0, onward, {way.detour}};
-  job.patience = 0;
-  progress_.begin(job, kUsualHops, replicator_.calm_hop(), context_.now);
-  const LogId log = job.log;
-  replicator_.start(
-      std::move(job), [this, log, way, onward, done = std::move(done)](const Replicator::Outcome& outcome) {
-        const bool came_this_way = !outcome.statements.empty() && !outcome.statements[0].way.empty() &&
-                                   outcome.statements[0].way[0] == way.first_hop;
-        const auto end = came_this_way ? note(log, outcome, onward) : std::nullopt;
-        progress_.on_ended();
-        if (end && !outcome.sent.empty()) progress_.on_round_trip(outcome.round_trip);
-        conclude(way, end, done);
-      });
-}
-
-void FarHolders::send_on_route(Replicator::Job job, const Poles::Route& route, std::optional<DeviceId> pole,
-                               std::function<void()> done) {
-  job.heading = {.rule = net::Heading::Rule::away, .ahead = route.devices, .lane = {route.lane}};
-  progress_.begin(job, kUsualHops, replicator_.calm_hop(), context_.now);
-  const LogId log = job.log;
-  replicator_.start(
-      std::move(job), [this, log, route, pole, done = std::move(done)](const Replicator::Outcome& outcome) {
-        const bool is_on_it =
-            !outcome.statements.empty() && net::contains(route.devices, outcome.statements[0].signer);
-        const auto end = is_on_it ? note(log, outcome, 0) : std::nullopt;
-        progress_.on_ended();
-        if (end && !outcome.sent.empty()) progress_.on_round_trip(outcome.round_trip);
-        end ? progress_.on_answer(context_.now) : progress_.on_failure(context_.now, context_.random);
-        const std::size_t gaps = poles_.gaps();
-        const bool had_poles = !poles_.all().empty();
-        poles_.learn(route, pole, end ? std::optional(end->device) : std::nullopt);
-        review_poles(gaps, had_poles, done);
-      });
-}
-
-void FarHolders::review_poles(std::size_t gaps_before, bool had_poles, const std::function<void()>& done) {
+const Statement* FarHolders::conclude(const net::Heading& heading, const Replicator::Outcome& outcome) {
+  const Statement* said = said_at_the_end(heading, outcome);
+  const std::size_t gaps = topology_.gaps();
+  said == nullptr ? topology_.note_failure(heading) : topology_.note_end(heading, said->signer, said->short_by);
   // A new gap may be only a fade.
-  if (poles_.gaps() > gaps_before) explored_ = std::min(explored_, kEagerTurns / 4);
-  // With no new gap to show why, nothing may rest on the old ends.
-  if (had_poles && poles_.all().empty() && poles_.gaps() <= gaps_before && poles_.gaps() < Poles::kMaxGaps)
-    ways_.forget();
-  if (done) done();
-  on_ended_();
+  if (topology_.gaps() > gaps) explored_ = std::min(explored_, kEagerTurns / 4);
+  return said;
 }
 
-void FarHolders::conclude(Way way, const std::optional<Copy>& end, const std::function<void()>& done) {
-  end ? progress_.on_answer(context_.now) : progress_.on_failure(context_.now, context_.random);
-  const std::size_t before = ways_.span();
-  ways_.learn(way, end);
-  // Where the ends are changing, a better one may be near.
-  if (ways_.span() != before && ways_.is_nearly_enough() && !moves())
-    explored_ = std::min(explored_, kEagerTurns / 2);
-  if (ways_.span() > before + net::Surroundings::kLongestHop && !moves()) explored_ = 0;
-  if (done && moves() && ways_.is_enclosed() == true && ways_.is_nearly_enough()) explored_ = 0;
-  if (done) done();
-  on_ended_();
+void FarHolders::ride_on(Replicator::Job& upload, DeviceId inward) {
+  if (moves()) return;
+  upload.heading.onward = topology_.onward(inward);
+  upload.on_the_way = [this, heading = upload.heading, log = upload.log](const Replicator::Outcome& outcome) {
+    if (const Statement* said = said_at_the_end(heading, outcome)) note(log, heading, *said, outcome.sent);
+    on_ended_();
+  };
+}
+
+bool FarHolders::note(const LogId& log, const net::Heading& heading, const Statement& said, const RangeSet& sent) {
+  const RangeSet kept = sent & said.logs[0].held;
+  if (net::contains(watch_.distrusted(), said.signer) || kept != (sent & said.covers(log)) ||
+      kept.empty() != sent.empty())
+    return false;
+  const Copy end{said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.way, said.short_by)};
+  const LogState& before = store_.state(log);
+  const RangeSet was_clear = topology_.spread(before, Apart::probably);
+  const Copy* known = find_copy(before.copies, end);
+  store_.note_copy(log, end.with(said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log))));
+  std::erase_if(answered_, [&](const auto& one) { return context_.now - one.second > kAnswerLasts; });
+  answered_[end.device] = context_.now;
+  const RangeSet clear = (kept & topology_.spread_among_holders(store_.state(log), Apart::probably)) - was_clear;
+  if (clear.empty()) return true;
+  for (const Copy& other : store_.state(log).copies) {
+    // It may have lost its disk while the way to this one was shut.
+    if (const RangeSet paired = other.held & clear;
+        other.kind == Copy::Kind::far && !paired.empty() && !answered_.contains(other.device))
+      watch_.put_on_trial(other, {log, paired.first()});
+  }
+  if (moves()) store_.note_far(log, clear);
+  explored_ = 0;
+  return true;
 }
 
 // Finding each sleeper awake takes about twice as long again as the hop itself.
@@ -137,92 +112,72 @@ Nanos FarHolders::queued() const {
   return std::max<Nanos>(0, progress_.round_trip() - 3 * kUsualHops * replicator_.calm_hop());
 }
 
-Uptime FarHolders::explore(const LogId& log, bool pressing) {
-  // After a start or a freeze, anything may have changed.
-  if (!surroundings_.knows_places()) {
-    explored_ = 0;
-    return context_.now + kExploringSlowsBy;
+void FarHolders::scout(const net::Heading& heading, bool asks_for_lists) {
+  Replicator::Job job{.heading = heading,
+                      .priority = Priority::health,
+                      .log = {context_.self(), context_.boot()},
+                      .patience = kScoutsPatience};
+  if (asks_for_lists) {
+    job.later = {net::kAsksForLists.begin(), net::kAsksForLists.end()};
+    fetch_at_.clear();
+  }
+  replicator_.start(std::move(job), [this, heading, asks_for_lists](const Replicator::Outcome& outcome) {
+    const Statement* said = conclude(heading, outcome);
+    if (asks_for_lists) {
+      fetched_in_vain_ = said != nullptr && topology_.learn(said->later) ? 0 : fetched_in_vain_ + 1;
+      const Nanos rest = fetched_in_vain_ == 0 ? 0 : kSecond << std::min(fetched_in_vain_ - 1, 12);
+      fetch_at_ = context_.now + std::min(rest, topology_.lists_last());
+    }
+    on_ended_();
+  });
+}
+
+void FarHolders::fetch_lists() {
+  if (!fetch_at_.due(context_.now) || !topology_.wants_lists()) return;
+  if (const auto heading = topology_.way_to_lists(fetched_in_vain_ > 0)) scout(*heading, true);
+}
+
+void FarHolders::run() {
+  if (context_.now < look_at_ || !fetch_at_.due(context_.now) || moves()) return;
+  const auto awaits_proof = [](const auto& log) {
+    const LogState& state = log.second;
+    const RangeSet afar = held_once(state.copies, Copy::Kind::far);
+    return !afar.empty() && !((afar & state.stored) - safely_archived(state.copies)).empty();
+  };
+  if (!replicator_.is_crowded() && std::ranges::any_of(store_.logs(), awaits_proof)) fetch_lists();
+  if (fetch_at_.is_set()) look_at_ = context_.now + kSecond;
+}
+
+Uptime FarHolders::explore(bool pressing) {
+  if (topology_.wants_lists() && (pressing || !moves())) {
+    fetch_lists();
+    if (fetched_in_vain_ < kEagerTurns / 2) return context_.now + kSecond;
   }
   const auto next = [&] {
-    if (poles_.seem_enough() && poles_.gaps() == 0) return explored_at_ + kExploreEveryOnBattery;
+    if (topology_.gaps() == 0) return explored_at_ + kExploreEveryOnBattery;
     // A question overtakes the records, so it must not take the air that they wait for.
-    const bool is_busy = poles_.seem_enough() || replicator_.is_crowded() ||
-                         (context_.on_battery() && progress_.silence(context_.now) > 0);
+    const bool is_busy = topology_.has_room() || replicator_.is_crowded();
     if (is_busy && context_.now < explored_at_ + kExploreEveryOnMains)
       return explored_at_ + kExploreEveryOnMains;
-    // What a vehicle learns of one side is soon stale, so the other follows at once.
-    if (moves() && explored_ % 2 != 0) return explored_at_ + kSecond;
     const Nanos rest = explored_ * kExploringSlowsBy << std::clamp(explored_ - kEagerTurns, 0, 8);
     return explored_at_ + (context_.on_battery()
                                ? std::min(rest * (pressing ? 1 : kLeisure), kExploreEveryOnBattery)
                                : std::min(rest, kExploreEveryOnMains));
   };
   if (context_.now < next()) return next();
-  // The survey may be out of date, so relays also seek ways by themselves.
-  if (const std::optional<Poles::Route> route = explored_ % 3 == 2 ? std::nullopt : poles_.probe())
-    send_on_route({.priority = Priority::health, .log = log}, *route, std::nullopt, {});
-  else if (const std::optional<Way> way = ways_.to_explore(explored_))
-    send_along({.priority = Priority::health, .log = log}, *way, {});
-  explored_ += explored_ < 4 * kEagerTurns ? 1 : 1 - kEagerTurns;
+  if (const std::optional<net::Heading> heading = topology_.way_to_explore())
+    scout(*heading, topology_.gaps() == 0);
+  explored_ = std::min(explored_ + 1, 4 * kEagerTurns);
   explored_at_ = context_.now;
   return next();
 }
 
 void FarHolders::reopen(Uptime then) {
-  explored_ = 0;
+  explored_ = fetched_in_vain_ = 0;
   explored_at_ = then;
+  if (fetch_at_.is_set()) fetch_at_.no_later_than(then);
   progress_.forgive(then);
-  poles_.reopen();
-}
-
-void FarHolders::ride_on(Replicator::Job& upload, DeviceId inward) {
-  if (moves()) return;
-  const std::size_t onward = upload.heading.onward = ways_.onward(inward);
-  upload.on_the_way = [this, onward, log = upload.log](const Replicator::Outcome& outcome) {
-    note(log, outcome, onward);
-    on_ended_();
-  };
-}
-
-std::size_t FarHolders::short_by(const Statement& said, std::size_t onward) const {
-  const std::size_t whole = ways_.whole_distance();
-  if (onward == 0) return poles_.are(said.signer, said.signer) ? 0 : whole;
-  if (said.short_by > 0) return said.short_by + std::max(whole, onward) - onward;
-  // Relays reckon the length of their way, which a loop makes longer than the distance.
-  return whole - poles_.too_near(start_of(said.way), said.signer).value_or(whole);
-}
-
-std::optional<Copy> FarHolders::note(const LogId& log, const Replicator::Outcome& outcome,
-                                     std::size_t onward) {
-  if (outcome.statements.empty()) return std::nullopt;
-  const Statement& said = outcome.statements[0];
-  const bool far_enough = !said.way.empty() && said.way.back() == said.signer &&
-                          net::Surroundings::kLongestHop * said.way.size() + said.short_by >= onward &&
-                          said.short_by <= onward;
-  if (!far_enough || watch_.is_distrusted(said.signer) || said.logs.size() != 1) return std::nullopt;
-  const RangeSet kept = outcome.sent & said.logs[0].held;
-  if (kept != (outcome.sent & said.covers(log)) || kept.empty() != outcome.sent.empty()) return std::nullopt;
-
-  const Copy end{said.signer, Copy::Kind::far, {}, said.way, short_by(said, onward)};
-  const Copy* known = find_copy(store_.state(log).copies, end);
-  const RangeSet held = said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log));
-  store_.note_copy(log, end.with(held));
-  std::erase_if(answered_, [&](const auto& one) { return context_.now - one.second > kAnswerLasts; });
-  answered_[end.device] = context_.now;
-  RangeSet clear = end.short_by == 0 ? kept : RangeSet();
-  for (const Copy& other : store_.state(log).copies) {
-    if (other.kind != Copy::Kind::far || ((held & other.held) - clear).empty()) continue;
-    if (!poles_.are(end.device, other.device) && !ways_.are_mates(end, ways_.at_best(other))) continue;
-    // It may have lost its disk while the way to this one was shut.
-    const RangeSet paired = (held & other.held) - store_.state(log).far;
-    if (!paired.empty() && !answered_.contains(other.device))
-      watch_.put_on_trial(other, {log, paired.first()});
-    clear = clear | (held & other.held);
-  }
-  if (clear.empty()) return end;
-  store_.note_far(log, clear);
-  explored_ = 0;
-  return end;
+  topology_.reopen();
 }
 
 }  // namespace meshtime

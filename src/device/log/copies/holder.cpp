@@ -260,7 +260,7 @@ Statement Holder::state(const Task& task) const {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());
     statement.way.push_back(context_.self());
     statement.short_by = task.packet.heading.onward;
-    statement.later = task.packet.later;
+    if (std::ranges::equal(task.packet.later, net::kAsksForLists)) statement.later = events_.neighbour_lists();
   }
   return statement;
 }

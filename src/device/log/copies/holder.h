@@ -59,6 +59,7 @@ class Holder {
     /// A neighbour may have fewer copies than it had.
     std::function<void(DeviceId)> on_shrunk;
     std::function<Nanos(DeviceId)> known_for;
+    std::function<Bytes()> neighbour_lists;
     std::function<void(DeviceId, bool dead)> on_disk_state;
   };
 

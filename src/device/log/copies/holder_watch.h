@@ -58,10 +58,8 @@ class HolderWatch {
   Uptime ask_to_prove(const Copy& far, const Place& place);
   /// It is asked to prove the entry, and is in doubt until it has answered.
   void put_on_trial(const Copy& far, const Place& place);
-  /// It has claimed an entry that it could not prove.
-  [[nodiscard]] bool is_distrusted(DeviceId far_holder) const {
-    return net::contains(distrusted_, far_holder);
-  }
+  /// The far holders that have claimed an entry which they could not prove.
+  [[nodiscard]] const std::vector<DeviceId>& distrusted() const { return distrusted_; }
   /// How long ago it may first have met the neighbour.
   [[nodiscard]] Nanos known_for(DeviceId neighbour) const;
 

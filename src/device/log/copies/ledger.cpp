@@ -96,16 +96,10 @@ bool Ledger::is_in_doubt(DeviceId far_holder) const {
 
 Spread Ledger::spread(const LogId& log) const {
   const LogState& state = store_.state(log);
-  RangeSet doubted;
-  RangeSet sure;
-  for (const Copy& copy : state.copies) {
-    if (copy.kind != Copy::Kind::far) continue;
-    if ((log.device == context_.self() && is_in_doubt(copy.device)) || !places_.is_proven(copy))
-      doubted = doubted | copy.held;
-    else if (!copy.stopped_short())
-      sure = sure | copy.held;
-  }
-  return {state.far - (doubted - sure), state.far};
+  const auto counts = [&](const Copy& copy) {
+    return copy.kind != Copy::Kind::far || log.device != context_.self() || !is_in_doubt(copy.device);
+  };
+  return {topology_.spread(state, Topology::Apart::surely, counts), topology_.spread(state, Topology::Apart::probably)};
 }
 
 Need Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
@@ -143,10 +137,10 @@ std::vector<const Copy*> Ledger::far_copies(const Place& place) const {
   const LogState& state = store_.state(place.log);
   std::vector<const Copy*> copies;
   if (place.log.device != context_.self() || !state.held().contains(place.seq) ||
-      !spread(place.log).enough.contains(place.seq))
+      !topology_.spread(state, Topology::Apart::surely).contains(place.seq))
     return copies;
   for (const Copy& copy : state.copies) {
-    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq) && places_.is_proven(copy))
+    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq))
       copies.push_back(&copy);
   }
   return copies;

@@ -3,7 +3,9 @@
 
 #include "device/log/copies/assess.h"
 #include "device/log/copies/births.h"
-#include "device/log/copies/far_places.h"
+#include "device/log/copies/topology.h"
+#include "device/log/exchange/messages.h"
+#include "device/log/store/log_store.h"
 #include "device/net/advert.h"
 
 namespace meshtime {
@@ -38,12 +40,12 @@ class Ledger {
     std::function<void(const LogId&)> on_issuer_lost;
   };
 
-  Ledger(Context& context, LogStore& store, const net::Surroundings& surroundings, const FarPlaces& places,
+  Ledger(Context& context, LogStore& store, const net::Surroundings& surroundings, const Topology& topology,
          Events events)
       : context_(context),
         store_(store),
         surroundings_(surroundings),
-        places_(places),
+        topology_(topology),
         events_(std::move(events)) {}
 
   /// A round renews its gateway's statements, and all that were made on its cable in the same edition. One that
@@ -109,7 +111,7 @@ class Ledger {
   Context& context_;
   LogStore& store_;
   const net::Surroundings& surroundings_;
-  const FarPlaces& places_;
+  const Topology& topology_;
   Events events_;
   std::map<DeviceId, Gateway> gateways_;
   std::map<DeviceId, Audit> audits_;

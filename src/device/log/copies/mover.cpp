@@ -23,7 +23,7 @@ constexpr Nanos kAgeForAnAlarmsRest = 3;
 /// About how many devices off a gateway is.
 std::size_t reach_of(const net::Route& route) { return route.advert.hops * net::Surroundings::kLongestHop; }
 
-bool is_near(const net::Route& route) { return reach_of(route) <= 2 * FarWays::kDistance; }
+bool is_near(const net::Route& route) { return reach_of(route) <= 2 * kDevicesInAFall; }
 
 /// The oldest go first, but the newest do not wait for a long backlog.
 RangeSet first_in_line(const RangeSet& places, Seq newest_end) {
@@ -40,7 +40,7 @@ Terrain Mover::terrain() const {
 
 LogStanding Mover::standing_of(const LogId& log) const {
   Need need = ledger_.assess(log);
-  RangeSet hemmed_in = need.unspread.empty() ? RangeSet() : far_.hemmed_in(log, need.unspread);
+  RangeSet hemmed_in = need.unspread.empty() ? RangeSet() : topology_.hemmed_in(need.state, need.unspread);
   return {std::move(need), std::move(hemmed_in)};
 }
 
@@ -75,7 +75,7 @@ bool Mover::is_delivered(const LogId& log, Seq seq) const {
 
 void Mover::on_roster() {
   for (const auto& [log, state] : store_.logs()) {
-    const RangeSet refuted = far_.refuted(state);
+    const RangeSet refuted = topology_.refuted(state);
     if (refuted.empty()) continue;
     store_.note_far(log, refuted, false);
     wake(log);
@@ -134,6 +134,7 @@ void Mover::consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& age
 }
 
 void Mover::run() {
+  far_.run();
   if (!look_at_.due(context_.now)) return;
   look_at_.clear();
   if (context_.now > busy_until_ + kLookForAWayEvery) spare_at_ = context_.now;
@@ -189,7 +190,7 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
   bool any = !stands.hemmed_in.empty();
   if (any) {
     const bool pressing = !around.gateway_flows && !(stands.hemmed_in - stands.archived).empty();
-    if (around.spare || pressing) look_at_.no_later_than(far_.explore(log, pressing));
+    if (around.spare || pressing) look_at_.no_later_than(far_.explore(pressing));
     // A neighbour's new list can open a way.
     look_at_.no_later_than(context_.now + 3 * kLookForAWayEvery);
   }
@@ -279,7 +280,7 @@ bool Mover::is_better_uploaded(const Terrain& around) const {
 
 // It costs a second answer, which slow air can spare only if that clears the entries much sooner.
 bool Mover::is_worth_a_ride(const net::Route& route) const {
-  if (reach_of(route) <= FarWays::kDistance) return false;
+  if (reach_of(route) <= kDevicesInAFall) return false;
   const bool prompt = archives_.progress().flows(context_.now) && !replicator_.is_crowded();
   return prompt ? archives_.has_only_one_word() : !is_near(route);
 }
@@ -303,8 +304,6 @@ void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
       (rule.priority < Priority::bulk && is_current(debt.log) && is_better_uploaded(around)))
     return look_at_.no_later_than(context_.now + kLookForAWayEvery);
   Replicator::Job job = job_for(rule, debt, bytes);
-  // In a small mine every way ends short, and one entry shows that as well as many.
-  if (rule.priority == Priority::bulk && state.far.empty()) job.bytes = 1;
   // If the entries behind these are buried, a checkpoint shows that they existed.
   if (rule.priority < Priority::bulk && debt.places.count() > 1 &&
       debt.log == LogId{context_.self(), context_.boot()}) {
@@ -400,7 +399,7 @@ void Mover::pay_archive(const CopyRule& rule, const Debt& whole) {
   if (archives_.progress().failures() > 0 && !archives_.flows()) job.bytes = 1;
   const std::optional<DeviceId> inward = archives_.first_relay();
   if (inward && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
-      !(debt.places - state.far - replicator_.in_flight(debt.log, Way::away)).empty())
+      !(debt.places - topology_.spread(state, Topology::Apart::probably) - replicator_.in_flight(debt.log, Way::away)).empty())
     far_.ride_on(job, *inward);
   archives_.send(std::move(job), *route,
                  [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });

@@ -11,17 +11,18 @@ namespace meshtime {
 /// queues.
 class Mover {
  public:
-  Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
+  Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings, Topology& topology,
         Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
         surroundings_(surroundings),
+        topology_(topology),
         archives_(archives),
         watch_(archive_watch),
         ledger_(ledger),
         sign_checkpoint_(std::move(sign_checkpoint)),
-        far_(context, store, replicator, surroundings, holder_watch, [this] { look_at_ = context_.now; }) {}
+        far_(context, store, replicator, topology, holder_watch, [this] { look_at_ = context_.now; }) {}
 
   /// The log may have new debts.
   void wake(const LogId& log);
@@ -110,6 +111,7 @@ class Mover {
   LogStore& store_;
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
+  const Topology& topology_;
   Archives& archives_;
   ArchiveWatch& watch_;
   const Ledger& ledger_;

@@ -75,7 +75,7 @@ struct Statement {
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;
-  Bytes later;  ///< The walk that has ended with it, if any. See device/net/walk.h.
+  Bytes later;  ///< The lists of neighbours that were asked for, if any. See device/net/neighbour_list.h.
 
   /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are
   /// added in order.

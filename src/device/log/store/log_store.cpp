@@ -160,6 +160,7 @@ void LogStore::on_index(DiskIndex index) {
   was_empty_ = !index.owner && !index.has_state && logs_.empty();
   if (index.owner) {
     neighbours_ = index.owner->neighbours;
+    strays_ = index.owner->strays;
     capacity_ = index.owner->capacity;
   }
   if (losses_ > 0) note_at_ = context_.now;
@@ -263,7 +264,7 @@ void LogStore::save_state(Row row, std::function<void(bool durable)> saved) {
 
 Row LogStore::owner() const {
   return owner_row({context_.self(), context_.roster().authority(), capacity_, neighbours_,
-                    context_.roster().entry(context_.self()).value_or(RosterEntry{}).key});
+                    context_.roster().entry(context_.self()).value_or(RosterEntry{}).key, strays_});
 }
 
 // It keeps pace with the times of the device's own stamps, so those can place a log that comes back.

@@ -73,6 +73,11 @@ class LogStore {
   /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
   [[nodiscard]] const std::vector<DeviceId>& neighbours() const { return neighbours_; }
   void set_neighbours(std::vector<DeviceId> neighbours);
+  /// And those that it has heard by a way that the survey lacks, as the way outlasts them.
+  [[nodiscard]] const std::vector<DeviceId>& strays() const { return strays_; }
+  void set_strays(const std::vector<DeviceId>& strays) {
+    if (std::exchange(strays_, strays) != strays) owner_saved_ = false;
+  }
   /// Writes the timekeeper's row, even if the rows that would share its write do not fit.
   void save_state(Row row, std::function<void(bool durable)> saved);
   /// The largest that the store has had room to be. Absent if the disk has been full for as long as is known.
@@ -234,6 +239,7 @@ class LogStore {
   bool owner_saved_ = false;
   bool was_empty_ = false;
   std::vector<DeviceId> neighbours_;
+  std::vector<DeviceId> strays_;
   std::uint64_t capacity_ = 0;
   bool collecting_ = false;
   std::vector<Put> held_up_;

@@ -1,0 +1,530 @@
+#include "device/log/copies/topology.h"
+
+#include <algorithm>
+
+#include "common/base/invariant.h"
+
+namespace meshtime {
+namespace {
+
+using Apart = Topology::Apart;
+using Rule = net::Heading::Rule;
+using Stop = net::TunnelMap::Stop;
+
+constexpr std::size_t kHop = net::Surroundings::kLongestHop;
+/// A holder is sought this far off, and twice a fall's length if there is none, as the way round a gap can be
+/// longer than the distance.
+constexpr std::size_t kUsualRoute = kDevicesInAFall + 2 * kHop;
+constexpr std::size_t kMostCandidates = 48;
+constexpr std::size_t kMostPoles = 4;
+constexpr std::size_t kMaxObstacles = 16;
+constexpr std::size_t kMaxFalls = 12;
+constexpr std::size_t kProbedBeyondAGap = 2 * kHop;
+/// Where there is room without it, a gap is forgotten after this long. It may have been only a fade.
+constexpr Nanos kGapLasts = 4 * kClearWithin;
+constexpr int kFailuresOfAHolder = 3;
+/// Other lanes take more hops, so the best is tried again after about so many batches.
+constexpr int kBatchesPerLane = 6;
+/// After an opening, devices pass on old lists for about this long.
+constexpr Nanos kListsSpreadIn = 12 * kSecond;
+constexpr Nanos kListsLastOnMains = 540 * kSecond;
+constexpr Nanos kListsLastOnBattery = 3600 * kSecond;
+
+// In hops.
+constexpr double kCostOfTheUploadsWay = 1.5;
+constexpr double kCostOfAFailedWay = 2;
+/// A list may lack a link, which a device or two more make up for.
+constexpr double kCostOfNoSlack = 1.5;
+/// Each new holder must be put on trial, and then be asked for as long as it holds anything.
+constexpr double kWorthOfAnOldHolder = 0.45;
+constexpr double kWorthOfADevice = 0.1;
+
+bool is_far(const Copy& copy) { return copy.kind == Copy::Kind::far; }
+
+RangeSet held_afar_by(const LogState& state, DeviceId device) {
+  const Copy* copy = state.copy_at(device, Copy::Kind::far);
+  return copy == nullptr ? RangeSet() : copy->held;
+}
+
+}  // namespace
+
+bool Topology::hears(DeviceId device) const {
+  const RadioPeer* peer = context_.peer(device);
+  return peer != nullptr && (!moves() || context_.now - peer->heard < 4 * context_.air.beacon_period());
+}
+
+const net::TunnelMap::Lists& Topology::lists_of(const Walk& walk) const {
+  return surroundings_.trusts_survey() ? walk.evidence.of_the_unsurveyed : walk.evidence.of_all;
+}
+
+Uptime Topology::lists_count_from() const { return surroundings_.unchanged_since() + kListsSpreadIn; }
+
+Nanos Topology::lists_last() const { return context_.on_battery() ? kListsLastOnBattery : kListsLastOnMains; }
+
+Uptime Topology::lists_are_renewed_from() const {
+  return std::max(lists_count_from(), context_.now - lists_last());
+}
+
+Topology::Walk Topology::fall_around(DeviceId device) const {
+  const std::size_t doubt = map_.walk(device, kDevicesInAFall).doubt;
+  Walk walk = map_.walk(device, kDevicesInAFall - 1 + doubt);
+  walk.doubt = doubt;
+  return walk;
+}
+
+const Topology::Walk& Topology::known_fall_around(DeviceId device) const {
+  std::erase_if(falls_, [&](const Fall& one) { return one.edition != map_.edition(); });
+  for (const Fall& one : falls_) {
+    if (one.walk.stops[0].device == device) return one.walk;
+  }
+  if (falls_.size() == kMaxFalls) falls_.erase(falls_.begin());
+  return falls_.emplace_back(map_.edition(), fall_around(device)).walk;
+}
+
+Apart Topology::apart(DeviceId one, DeviceId other) const {
+  if (!map_.places(one)) return Apart::unknown;
+  const Walk& fall = known_fall_around(one);
+  if (fall.find(other) != nullptr) return Apart::no;
+  if (fall.is_cut_short() || !map_.places(other)) return Apart::unknown;
+  return lists_of(fall).whole_at >= lists_count_from() ? Apart::surely : Apart::probably;
+}
+
+// A neighbour that is not heard proves nothing, and is made up for once it would have been found. A vehicle
+// leaves its neighbours behind as a matter of course.
+bool Topology::is_there(const Copy& copy, Apart least) const {
+  if (copy.kind > Copy::Kind::far || context_.is_vehicle(copy.device)) return false;
+  return is_far(copy) || moves() || context_.peer(copy.device) != nullptr ||
+         (least < Apart::surely && !surroundings_.knows_all());
+}
+
+RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
+                                        const std::function<bool(const Copy&)>& counts) const {
+  const auto is_counted = [&](const Copy& copy) { return is_there(copy, least) && (!counts || counts(copy)); };
+  RangeSet places;
+  for (const Copy& far : state.copies) {
+    if (!is_far(far) || !is_counted(far)) continue;
+    const Apart own = moves() ? Apart::unknown : apart(context_.self(), far.device);
+    // Where the map does not say, the relays' reckoning must do.
+    if (own >= least || (own == Apart::unknown && least < Apart::surely && far.short_by == 0))
+      places = places | far.held;
+    for (const Copy& other : state.copies) {
+      if (&other == &far || !is_counted(other)) continue;
+      const RangeSet shared = (far.held & other.held) - places;
+      if (!shared.empty() && apart(other.device, far.device) >= least) places = places | shared;
+    }
+  }
+  return places;
+}
+
+RangeSet Topology::spread(const LogState& state, Apart least,
+                          const std::function<bool(const Copy&)>& counts) const {
+  if (!moves()) {
+    // Those that were never owed a far copy have none.
+    const RangeSet unowed = state.far.empty() ? RangeSet() : state.far - held_once(state.copies, Copy::Kind::far);
+    return spread_among_holders(state, least, counts) | unowed;
+  }
+  RangeSet places = state.far;
+  for (const Copy& copy : state.copies) {
+    if (least < Apart::surely || !is_far(copy)) continue;
+    const bool is_surveyed = surroundings_.trusts_survey() &&
+                             std::ranges::all_of(copy.way, [&](DeviceId one) { return map_.is_surveyed(one); });
+    if (!is_surveyed || (counts && !counts(copy))) places = places - copy.held;
+  }
+  return places;
+}
+
+RangeSet Topology::refuted(const LogState& state) const {
+  RangeSet places;
+  for (const Copy& copy : state.copies) {
+    if (moves() && is_far(copy) && copy.short_by == 0 && !copy.way.empty() &&
+        apart(copy.way[0], copy.device) == Apart::no)
+      places = places | (copy.held & state.far & state.stored);
+  }
+  return places.empty() ? places : places - spread_among_holders(state, Apart::probably);
+}
+
+DeviceId Topology::start() const {
+  if (!moves() && map_.places(context_.self())) return context_.self();
+  if (reach_ && hears(reach_->walk.stops[0].device) && reach_->walk.stops.size() > 1)
+    return reach_->walk.stops[0].device;
+  const RadioPeer* latest = nullptr;
+  for (const RadioPeer& peer : context_.peers()) {
+    if ((latest == nullptr || peer.heard > latest->heard) && map_.places(peer.device)) latest = &peer;
+  }
+  return latest == nullptr ? context_.self() : latest->device;
+}
+
+bool Topology::can_hold(DeviceId device) const { return !shunned_.contains(device) && map_.places(device); }
+
+const Topology::Reach& Topology::reach() const {
+  const DeviceId from = start();
+  const auto has_closed = [&](const Gap& gap) {
+    return gap.last == context_.self() && std::ranges::any_of(gap.beyond, [&](DeviceId one) { return hears(one); });
+  };
+  if (std::erase_if(gaps_, has_closed) == 0 && reach_ && reach_->edition == map_.edition() &&
+      reach_->walk.stops[0].device == from && !reach_->until.due(context_.now))
+    return *reach_;
+  std::erase_if(shunned_, [&](const auto& one) { return one.second <= context_.now; });
+  if (reach_ && reach_->is_enough)
+    std::erase_if(gaps_, [&](const Gap& gap) { return gap.since + kGapLasts <= context_.now; });
+  std::vector<net::TunnelMap::Gap> gaps;
+  for (const Gap& gap : gaps_) gaps.emplace_back(gap.last, gap.beyond[0]);
+  Reach& found = reach_.emplace(map_.edition());
+  for (const std::size_t furthest : {kUsualRoute, 2 * kDevicesInAFall}) {
+    found.walk = map_.walk(from, furthest, gaps);
+    choose_poles(found);
+    if (found.is_enough || found.walk.stops.back().distance < furthest) break;
+  }
+  for (const auto& [device, until] : shunned_) found.until.no_later_than(until);
+  for (const Gap& gap : gaps_) found.until.no_later_than(found.is_enough ? gap.since + kGapLasts : Deadline());
+  return found;
+}
+
+// One of any two lies at least half their distance from here. The start is the cheapest to reach.
+void Topology::choose_poles(Reach& reach) const {
+  const std::vector<Stop>& stops = reach.walk.stops;
+  net::Path candidates{stops[0].device};
+  for (auto stop = stops.rbegin(); stop + 1 != stops.rend() && candidates.size() < kMostCandidates; ++stop) {
+    if (2 * (stop->distance + kHop) >= kDevicesInAFall) candidates.push_back(stop->device);
+  }
+  reach.span = 0;
+  reach.poles.clear();
+  for (const DeviceId one : candidates) {
+    if (!can_hold(one)) continue;
+    const Walk fall = fall_around(one);
+    for (const Stop& stop : stops) {
+      const Stop* near = fall.find(stop.device);
+      const std::size_t span = near == nullptr ? kDevicesInAFall + fall.doubt : near->distance;
+      // Among equals the choice must not change, as each new one costs a copy of all that is hemmed in.
+      const net::Path poles{std::min(one, stop.device), std::max(one, stop.device)};
+      if (near == nullptr ? fall.is_cut_short() : span < reach.span || (span == reach.span && poles >= reach.poles))
+        continue;
+      if (!can_hold(stop.device)) continue;
+      reach.span = span;
+      reach.is_enough = near == nullptr;
+      reach.poles = reach.is_enough ? net::Path{one} : poles;
+      if (reach.is_enough) return;
+    }
+  }
+  if (reach.span + reach.walk.doubt >= kDevicesInAFall) add_rivals(reach);
+  std::erase(reach.poles, context_.self());
+}
+
+// Where tunnels fork near their ends, another tip may be the furthest. Hops round a distance up, but from each
+// device of a neighbourhood they round it differently.
+void Topology::add_rivals(Reach& reach) const {
+  for (std::size_t i = 0; i < reach.poles.size() && reach.poles.size() < kMostPoles && reach.walk.doubt > 0; ++i) {
+    std::map<DeviceId, int> sums;
+    net::Path starts = map_.links(reach.poles[i]);
+    starts.push_back(reach.poles[i]);
+    for (const DeviceId from : starts) {
+      for (const auto& [device, hops] : map_.hops_from(from)) sums[device] += hops;
+    }
+    net::Path among = reach.poles;
+    const Walk fall = fall_around(reach.poles[i]);
+    for (const Stop& other : fall.stops) {
+      if (other.distance + fall.doubt >= kDevicesInAFall && reach.walk.find(other.device) != nullptr &&
+          can_hold(other.device))
+        among.push_back(other.device);
+    }
+    const DeviceId rival = std::ranges::max(among, {}, [&](DeviceId one) { return sums[one]; });
+    if (!net::contains(reach.poles, rival)) reach.poles.push_back(rival);
+  }
+}
+
+// In one tunnel, a neighbour on the other side is margin enough.
+std::size_t Topology::onward(DeviceId first_hop) const {
+  const std::size_t margin = moves() ? kHop + kHop / 2 : surroundings_.behind(first_hop) ? 0 : kHop / 2;
+  return kDevicesInAFall + std::max(margin, std::min(reach().walk.doubt, kHop));
+}
+
+// It counts only where the map says nothing. A loop makes the way that relays find longer than the distance.
+std::size_t Topology::short_by(const net::Heading& heading, const net::Path& way, std::size_t reckoned) const {
+  const bool is_short = heading.follows_a_route() ? moves() || way.back() != heading.ahead.back() || !has_room()
+                                                  : moves() && apart(way.front(), way.back()) == Apart::no;
+  return is_short ? kDevicesInAFall : reckoned;
+}
+
+std::vector<std::pair<DeviceId, RangeSet>> Topology::sides(const LogState& state,
+                                                           std::optional<DeviceId> inward) const {
+  const std::optional<DeviceId> first = surroundings_.furthest(avoided_ ? avoided_ : inward, {}, lane_);
+  if (!first) return {};
+  if (context_.is_small_mine()) return {{*first, held_once(state.copies, Copy::Kind::far)}};
+  std::vector<std::pair<DeviceId, RangeSet>> sides{{*first, {}}};
+  if (const std::optional<DeviceId> second = surroundings_.behind(*first)) sides.emplace_back(*second, RangeSet());
+  for (auto& [hop, gone] : sides) {
+    for (const Copy& copy : state.copies) {
+      if (is_far(copy) && copy.way.size() > (moves() ? 1U : 0U) && !surroundings_.are_opposite(hop, copy.way[0]))
+        gone = gone | copy.held;
+    }
+  }
+  return sides;
+}
+
+RangeSet Topology::hemmed_in(const LogState& state, const RangeSet& places) const {
+  const Reach& around = reach();
+  if (around.is_enough) return {};
+  RangeSet hemmed = places;
+  if (!is_mapped()) {
+    for (const auto& [hop, gone] : sides(state, std::nullopt)) hemmed = hemmed & gone;
+    return surroundings_.knows_places() ? hemmed : RangeSet();
+  }
+  // While the ends are much too near, one copy is all that is worth its air.
+  const bool is_much_too_near = around.span + kHop < kDevicesInAFall;
+  bool is_beside_all = true;
+  for (const DeviceId pole : around.poles) {
+    hemmed = hemmed & (is_much_too_near ? held_once(state.copies, Copy::Kind::far) : held_afar_by(state, pole));
+    is_beside_all = is_beside_all && context_.peer(pole) != nullptr;
+  }
+  // A short copy adds little to an archive's.
+  return is_much_too_near && is_beside_all ? places : hemmed | (has_room() ? RangeSet() : places & state.archived());
+}
+
+std::vector<std::pair<DeviceId, RangeSet>> Topology::holders(const LogState& state, const RangeSet& places) const {
+  std::vector<std::pair<DeviceId, RangeSet>> all;
+  if (!moves() && map_.places(context_.self())) all.emplace_back(context_.self(), places);
+  for (const Copy& copy : state.copies) {
+    if (RangeSet held = copy.held & places; !held.empty() && is_there(copy, Apart::surely) && map_.places(copy.device))
+      all.emplace_back(copy.device, std::move(held));
+  }
+  return all;
+}
+
+// The air is shortest at junctions, so a device costs more for each link above those of a plain tunnel.
+std::vector<double> Topology::costs(const LogState& state, std::optional<DeviceId> inward) const {
+  const std::vector<Stop>& stops = reach().walk.stops;
+  const net::Path links = map_.links(stops[0].device);
+  int stride = 1;
+  for (const Stop& stop : stops) stride = net::contains(links, stop.device) ? stop.distance : stride;
+  std::vector<double> on_the_way(stops.size());
+  std::vector<double> all(stops.size());
+  for (std::size_t i = 1; i < stops.size(); ++i) {
+    const Stop& stop = stops[i];
+    on_the_way[i] = on_the_way[stop.after] + std::max(0.0, stop.links / (2.0 * stride) - 1) +
+                    (stop.device == inward ? kCostOfTheUploadsWay : 0) +
+                    (stop.device == avoided_ ? kCostOfAFailedWay : 0);
+    const int hops = (stop.distance + stride - 1) / stride;
+    // Chance breaks ties, so that neighbours do not all choose alike.
+    const double lot = static_cast<double>(mix(stop.device * 65'536ULL + context_.self()) % 100) / 100;
+    all[i] = on_the_way[i] + hops - kWorthOfADevice * ((stop.distance - 1) % stride - lot) -
+             (state.copy_at(stop.device, Copy::Kind::far) != nullptr ? kWorthOfAnOldHolder : 0);
+  }
+  return all;
+}
+
+std::optional<std::pair<DeviceId, RangeSet>> Topology::cheapest(const LogState& state, const RangeSet& places,
+                                                                std::optional<DeviceId> inward) const {
+  const std::vector<double> cost = costs(state, inward);
+  const std::vector<Stop>& stops = reach().walk.stops;
+  std::vector<RangeSet> cleared(stops.size());
+  std::vector<bool> has_slack(stops.size());
+  for (const auto& [holder, held] : holders(state, places)) {
+    const Walk& fall = known_fall_around(holder);
+    for (std::size_t i = 0; i < stops.size() && !fall.is_cut_short(); ++i) {
+      if (fall.find(stops[i].device) != nullptr) continue;
+      cleared[i] = cleared[i] | held;
+      has_slack[i] = has_slack[i] || map_.is_surveyed(holder) || fall.find(stops[stops[i].after].device) == nullptr;
+    }
+  }
+  std::optional<std::pair<DeviceId, RangeSet>> best;
+  double least = 0;
+  for (std::size_t i = 0; i < stops.size(); ++i) {
+    if (!cleared[i].contains(places.first()) || stops[i].device == context_.self() || !can_hold(stops[i].device))
+      continue;
+    // Those that it leaves need a journey of their own.
+    const double share = static_cast<double>(cleared[i].count()) / static_cast<double>(places.count());
+    const double sum = (cost[i] + (has_slack[i] ? 0 : kCostOfNoSlack)) * (2 - share);
+    if (best && sum >= least) continue;
+    best = {stops[i].device, cleared[i]};
+    least = sum;
+  }
+  return best;
+}
+
+std::optional<Topology::Leg> Topology::unmapped_leg(const LogState& state, const RangeSet& places,
+                                                    std::optional<DeviceId> inward) const {
+  for (const auto& [hop, gone] : sides(state, inward)) {
+    Leg leg{.places = places - gone};
+    if (leg.places.empty()) continue;
+    leg.heading = {Rule::away, {hop}, 0, onward(hop), {lane_}};
+    if (!moves()) return leg;
+    // A vehicle may drive up to its far holder, so the entries must be where the way begins too.
+    RangeSet here;
+    for (const Copy& copy : state.copies) {
+      if (hears(copy.device) && is_there(copy, Apart::surely)) here = here | copy.held;
+    }
+    const bool is_here = here.contains(leg.places.first());
+    leg.places = is_here ? leg.places & here : leg.places - here;
+    is_here ? void(leg.heading.ahead = surroundings_.onward_from(hop, lane_)) : void(leg.heading.onward = 0);
+    return leg;
+  }
+  return std::nullopt;
+}
+
+net::Heading Topology::route(const Walk& walk, const Stop& to) const {
+  net::Path path = walk.path_to(to);
+  if (walk.stops[0].device != context_.self()) path.insert(path.begin(), walk.stops[0].device);
+  return {.rule = Rule::away, .ahead = std::move(path), .lane = {lane_}};
+}
+
+std::optional<Topology::Leg> Topology::next_leg(const LogState& state, const RangeSet& places,
+                                                std::optional<DeviceId> inward) {
+  for (std::size_t tries = 0; tries < kMaxObstacles; ++tries) {
+    const RangeSet owed = places - hemmed_in(state, places);
+    if (owed.empty()) break;
+    if (!is_mapped()) return unmapped_leg(state, owed, inward);
+    auto target = reach().is_enough ? cheapest(state, owed, inward) : std::nullopt;
+    net::Path poles = reach().poles;
+    // A fall's length may be reached by way of either, so those that are at one already go on first.
+    std::ranges::stable_sort(poles, {}, [&](DeviceId pole) {
+      return std::pair(held_afar_by(state, pole).contains(owed.first()), context_.peer(pole) != nullptr);
+    });
+    if (!target && !poles.empty()) target = {poles[0], owed - held_afar_by(state, poles[0])};
+    if (!target || target->second.empty() || target->first == context_.self()) break;
+    const Stop* stop = reach().walk.find(target->first);
+    if (!invariant(stop != nullptr, "a far holder is chosen from those in reach")) break;
+    net::Heading heading = route(reach().walk, *stop);
+    if (std::ranges::any_of(heading.ahead, [&](DeviceId one) { return context_.peer(one) != nullptr; }))
+      return Leg{std::move(heading), std::move(target->second)};
+    note_gap(heading.ahead, context_.self());
+  }
+  return std::nullopt;
+}
+
+void Topology::shun(DeviceId device, Nanos span) {
+  if (shunned_.size() == kMaxObstacles && !shunned_.contains(device)) shunned_.erase(shunned_.begin());
+  if (shunned_.insert_or_assign(device, context_.now + span).second && reach_) reach_->until = context_.now;
+}
+
+// Its probes go on past the route's end, which may be all that is missing.
+void Topology::note_gap(const net::Path& path, DeviceId last) {
+  const auto next = last == context_.self() ? path.begin() : std::ranges::find(path, last) + 1;
+  net::Path beyond(next, next + std::min<std::ptrdiff_t>(path.end() - next, kProbedBeyondAGap));
+  const auto is_same = [&](const Gap& gap) { return gap.last == last && gap.beyond[0] == beyond[0]; };
+  if (std::ranges::any_of(gaps_, is_same)) return;
+  if (beyond.size() < kProbedBeyondAGap) {
+    const std::array back{net::TunnelMap::Gap{path.back(), path.size() > 1 ? path.end()[-2] : last}};
+    const Walk onward = map_.walk(path.back(), kProbedBeyondAGap - beyond.size(), back);
+    for (const DeviceId one : onward.path_to(onward.stops.back())) {
+      if (one == context_.self() || net::contains(path, one)) break;
+      beyond.push_back(one);
+    }
+  }
+  if (gaps_.size() == kMaxObstacles) gaps_.erase(gaps_.begin());
+  gaps_.push_back({last, std::move(beyond), context_.now});
+  if (reach_) reach_->until = context_.now;
+}
+
+void Topology::note_failure(const net::Heading& heading) {
+  avoided_ = heading.ahead.front();
+  lane_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
+  // The holder itself may be the cause.
+  if (++failures_ % kFailuresOfAHolder == 0 && heading.follows_a_route())
+    shun(heading.ahead.back(), kClearWithin / 2);
+}
+
+void Topology::pass_over(const net::Heading& heading, DeviceId end, Nanos span) {
+  shun(end, span);
+  if (!heading.follows_a_route()) note_failure(heading);
+}
+
+void Topology::note_end(const net::Heading& heading, DeviceId end, std::size_t short_by) {
+  const net::Path& path = heading.ahead;
+  if (short_by > 0) avoided_ = path.front();
+  failures_ = 0;
+  if (context_.random.below(kBatchesPerLane) == 0) {
+    lane_ = 0;
+    if (heading.follows_a_route()) avoided_.reset();
+  }
+  if (!heading.follows_a_route()) return;
+  const auto passed = std::ranges::find(path, end) + 1;
+  const auto is_passed = [&](const Gap& gap) { return std::find(path.begin(), passed, gap.beyond[0]) != passed; };
+  if (std::erase_if(gaps_, is_passed) > 0) {
+    lane_ = heading.lane.number;
+    if (reach_) reach_->until = context_.now;
+  } else if (passed != path.end()) {
+    const std::size_t known = gaps_.size();
+    note_gap(path, end);
+    // If a probe then gets through, that one was only missing.
+    if (gaps_.size() > known && passed + 1 == path.end()) shun(path.back(), kGapLasts);
+  }
+}
+
+void Topology::reopen() {
+  gaps_.clear();
+  shunned_.clear();
+  reach_.reset();
+  avoided_.reset();
+  lane_ = 0;
+}
+
+bool Topology::wants_lists() const {
+  return !context_.is_small_mine() && surroundings_.knows_places() && context_.now >= lists_count_from() &&
+         lists_of(reach().walk).whole_at < lists_are_renewed_from();
+}
+
+std::optional<net::Heading> Topology::way_to_lists(bool at_random) {
+  const Walk& walk = reach().walk;
+  const auto is_wanted = [&](DeviceId device) {
+    const auto list = map_.learned(device);
+    return !(surroundings_.trusts_survey() && map_.is_surveyed(device)) &&
+           (!list || list->first < lists_are_renewed_from() || (at_random && !list->second));
+  };
+  if (walk.stops.size() == 1 || !map_.places(walk.stops[0].device)) {
+    const std::optional<DeviceId> hop = surroundings_.furthest(avoided_, {}, lane_);
+    return hop ? std::optional(net::Heading{Rule::away, {*hop}}) : std::nullopt;
+  }
+  // The last stops rest on their neighbours' lists too, which they have.
+  std::vector<const Stop*> useful;
+  for (const Stop& stop : walk.stops) {
+    const bool is_last = stop.distance == walk.stops.back().distance;
+    if (is_wanted(stop.device) || (is_last && std::ranges::any_of(map_.links(stop.device), is_wanted)))
+      useful.push_back(&stop);
+  }
+  // With none, two lists are at odds, and either may be old.
+  const Stop* first = useful.empty() ? &walk.stops[context_.random.next() % walk.stops.size()]
+                                     : useful[at_random ? context_.random.next() % useful.size() : 0];
+  // An answer has the lists of all its sender's neighbours. Of those that nothing places, the furthest have the
+  // fewest links.
+  const net::Path links = map_.links(first->device);
+  const Stop* best = first->device == context_.self() ? &walk.stops[1] : first;
+  for (const Stop* other : useful) {
+    if (!at_random && net::contains(links, other->device) && other->device != context_.self() &&
+        std::pair(other->distance, -other->links) > std::pair(best->distance, -best->links))
+      best = other;
+  }
+  return route(walk, *best);
+}
+
+bool Topology::learn(ByteView lists) {
+  bool is_news = false;
+  for (const net::SignedList& list : net::read_signed_lists(lists)) {
+    const auto before = map_.learned(list.device);
+    const bool was_lacking = !before || !before->second || before->first < lists_are_renewed_from();
+    is_news = (map_.learn(list) && was_lacking) || is_news;
+  }
+  return is_news;
+}
+
+std::optional<net::Heading> Topology::way_to_explore() {
+  const Reach& around = reach();
+  if (gaps_.empty()) {
+    if (around.poles.empty() || around.is_enough || context_.is_small_mine()) return std::nullopt;
+    const Stop* pole = around.walk.find(around.poles[context_.random.next() % around.poles.size()]);
+    return pole == nullptr ? std::nullopt : std::optional(route(around.walk, *pole));
+  }
+  std::rotate(gaps_.begin(), gaps_.begin() + 1, gaps_.end());
+  const Gap& gap = gaps_.back();
+  const Stop* last = around.walk.find(gap.last);
+  if (last == nullptr || gap.last == context_.self()) return std::nullopt;
+  net::Heading heading = route(around.walk, *last);
+  for (const DeviceId one : gap.beyond) {
+    if (!net::contains(heading.ahead, one)) heading.ahead.push_back(one);
+  }
+  // A relay may have lied that the way ends with it, and some lanes pass it by.
+  heading.lane.number =
+      static_cast<std::uint8_t>(context_.random.below(3) == 0 ? context_.random.below(net::Lane::kCount) : 0);
+  return heading;
+}
+
+}  // namespace meshtime
