@@ -65,9 +65,7 @@ void Bookkeeper::on_round(const net::Advert& advert, Nanos date) {
   watch.on_round(advert);
 }
 
-void Bookkeeper::on_opening() {
-  mover.on_opening();
-}
+void Bookkeeper::on_opening() { mover.on_opening(); }
 
 void Bookkeeper::on_shrunk(DeviceId neighbour) {
   watch.on_shrunk(neighbour);

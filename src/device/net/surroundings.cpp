@@ -273,7 +273,8 @@ void Surroundings::tell() {
   if (vehicle_ && list.lacked == 0) return;
   Bytes body = SignedList::of(list, context_).bytes;
   body.insert(body.begin(), static_cast<std::uint8_t>(Notice::neighbours));
-  if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = std::move(body)}))
+  if (!context_.air.send(
+          {.kind = MessageKind::uplink, .priority = Priority::health, .body = std::move(body)}))
     tell_soon();
 }
 
@@ -387,7 +388,8 @@ const Surroundings::Surveyed& Surroundings::surveyed_from(DeviceId start) const 
   if (own == hops.end()) return from;
   from.hops = own->second;
   for (const DeviceId neighbour : survey_.links(context_.self())) {
-    if (const auto one = hops.find(neighbour); one != hops.end()) from.rises.emplace_back(neighbour, one->second - from.hops);
+    if (const auto one = hops.find(neighbour); one != hops.end())
+      from.rises.emplace_back(neighbour, one->second - from.hops);
   }
   return from;
 }

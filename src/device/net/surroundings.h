@@ -63,8 +63,8 @@ class Surroundings {
   [[nodiscard]] bool are_opposite(DeviceId one, DeviceId other) const;
   /// The furthest of those that lie opposite to this neighbour.
   [[nodiscard]] std::optional<DeviceId> behind(DeviceId neighbour) const;
-  /// The relays that a vehicle's way must begin with. No list names a vehicle, so the first cannot tell which way
-  /// is onward.
+  /// The relays that a vehicle's way must begin with. No list names a vehicle, so the first cannot tell which
+  /// way is onward.
   [[nodiscard]] Path onward_from(DeviceId first_hop, std::uint8_t detour) const;
   /// About how many devices further from its start a hop to this neighbour takes a packet that has left those
   /// `behind`. A hop counts for at most `kLongestHop`, which limits what a liar can add.
@@ -102,7 +102,9 @@ class Surroundings {
   [[nodiscard]] const Surveyed& surveyed_from(DeviceId start) const;
   void follow_survey() const;
   /// Whether its lists must say what the survey would.
-  [[nodiscard]] bool is_unsurveyed() const { return !vehicle_ && (doubt_ > 0 || !survey_.is_surveyed(context_.self())); }
+  [[nodiscard]] bool is_unsurveyed() const {
+    return !vehicle_ && (doubt_ > 0 || !survey_.is_surveyed(context_.self()));
+  }
   [[nodiscard]] bool is_partial() const { return !knows_all() || context_.air.is_in_a_crowd(); }
   [[nodiscard]] NeighbourList own_list() const;
   void note_loss(SignedList last);
@@ -117,13 +119,13 @@ class Surroundings {
   void tell_soon();
 
   Context& context_;
-  std::vector<Known> known_;  ///< The fixed neighbours.
+  std::vector<Known> known_;      ///< The fixed neighbours.
   std::vector<SignedList> lost_;  ///< The last lists of those that it hears no more, the oldest first.
   bool was_partial_ = true;
   bool has_listened_ = false;
   Uptime opened_at_;
   std::uint8_t opening_hops_ = 0;
-  Path surveyed_links_;  ///< Its own, when the strays were last reviewed.
+  Path surveyed_links_;                         ///< Its own, when the strays were last reviewed.
   Path strays_;                                 ///< Heard by a way that the survey lacks.
   std::size_t doubt_ = 0;                       ///< How many devices further the doubt of the survey reaches.
   std::optional<std::uint32_t> doubt_version_;  ///< Of the roster, unless a list has changed since.

@@ -55,7 +55,8 @@ const TunnelMap::Stop* TunnelMap::Walk::find(DeviceId device) const {
 
 Path TunnelMap::Walk::path_to(const Stop& stop) const {
   Path path(stop.distance);
-  for (const Stop* one = &stop; one->distance > 0; one = &stops[one->after]) path[one->distance - 1U] = one->device;
+  for (const Stop* one = &stop; one->distance > 0; one = &stops[one->after])
+    path[one->distance - 1U] = one->device;
   return path;
 }
 
@@ -69,7 +70,8 @@ bool TunnelMap::learn(const SignedList& list) {
   const auto more = said->unsurveyed.value_or(NeighbourList::Unsurveyed{});
   said->hears.insert(said->hears.end(), more.lost.begin(), more.lost.end());
   std::erase_if(said->hears, [&](DeviceId one) { return one == list.device || context_.is_vehicle(one); });
-  const Learned fresh{as_a_set(std::move(said->hears)), list.boot, said->edition, context_.now, more.is_partial};
+  const Learned fresh{as_a_set(std::move(said->hears)), list.boot, said->edition, context_.now,
+                      more.is_partial};
   const bool is_better = known == lists_.end() || known->second.claims != fresh.claims || !fresh.is_partial;
   if (known == lists_.end() && lists_.size() == kMaxStops) lists_.clear();
   lists_[list.device] = fresh;
@@ -146,7 +148,8 @@ const TunnelMap::Node& TunnelMap::node(DeviceId device) const {
   // Near a dead end, several share as many neighbours with one. The nearest of them has the fewest others.
   const auto nearness = [&](std::size_t from, std::size_t to) {
     return positions.empty()
-               ? static_cast<double>((shared_by(circles[from], circles[to]) + 1) * (kMaxLinks + 2) - circles[to].size())
+               ? static_cast<double>((shared_by(circles[from], circles[to]) + 1) * (kMaxLinks + 2) -
+                                     circles[to].size())
                : -squared_distance(positions[from], positions[to]);
   };
   std::vector<double> near;

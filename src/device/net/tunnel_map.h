@@ -95,7 +95,7 @@ class TunnelMap {
   const Context& context_;
   std::map<DeviceId, Learned> lists_;
   std::uint64_t edition_ = 0;
-  mutable std::map<DeviceId, Node> nodes_;  ///< What has been worked out,
+  mutable std::map<DeviceId, Node> nodes_;   ///< What has been worked out,
   mutable std::uint64_t nodes_edition_ = 0;  ///< and from which edition.
 };
 

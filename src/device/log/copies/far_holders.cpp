@@ -26,11 +26,11 @@ const Statement* said_at_the_end(const net::Heading& heading, const Replicator::
   if (outcome.statements.empty()) return nullptr;
   const Statement& said = outcome.statements[0];
   if (said.way.empty() || said.way.back() != said.signer || said.logs.size() != 1) return nullptr;
-  const bool can_be = heading.follows_a_route()
-                          ? net::contains(heading.ahead, said.signer)
-                          : (heading.ahead.empty() || said.way[0] == heading.ahead[0]) &&
-                                said.short_by <= heading.onward &&
-                                net::Surroundings::kLongestHop * said.way.size() + said.short_by >= heading.onward;
+  const bool can_be =
+      heading.follows_a_route()
+          ? net::contains(heading.ahead, said.signer)
+          : (heading.ahead.empty() || said.way[0] == heading.ahead[0]) && said.short_by <= heading.onward &&
+                net::Surroundings::kLongestHop * said.way.size() + said.short_by >= heading.onward;
   return can_be ? &said : nullptr;
 }
 
@@ -67,7 +67,8 @@ void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::
 const Statement* FarHolders::conclude(const net::Heading& heading, const Replicator::Outcome& outcome) {
   const Statement* said = said_at_the_end(heading, outcome);
   const std::size_t gaps = topology_.gaps();
-  said == nullptr ? topology_.note_failure(heading) : topology_.note_end(heading, said->signer, said->short_by);
+  said == nullptr ? topology_.note_failure(heading)
+                  : topology_.note_end(heading, said->signer, said->short_by);
   // A new gap may be only a fade.
   if (topology_.gaps() > gaps) explored_ = std::min(explored_, kEagerTurns / 4);
   return said;
@@ -82,19 +83,23 @@ void FarHolders::ride_on(Replicator::Job& upload, DeviceId inward) {
   };
 }
 
-bool FarHolders::note(const LogId& log, const net::Heading& heading, const Statement& said, const RangeSet& sent) {
+bool FarHolders::note(const LogId& log, const net::Heading& heading, const Statement& said,
+                      const RangeSet& sent) {
   const RangeSet kept = sent & said.logs[0].held;
   if (net::contains(watch_.distrusted(), said.signer) || kept != (sent & said.covers(log)) ||
       kept.empty() != sent.empty())
     return false;
-  const Copy end{said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.way, said.short_by)};
+  const Copy end{
+      said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.way, said.short_by)};
   const LogState& before = store_.state(log);
   const RangeSet was_clear = topology_.spread(before, Apart::probably);
   const Copy* known = find_copy(before.copies, end);
-  store_.note_copy(log, end.with(said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log))));
+  store_.note_copy(
+      log, end.with(said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log))));
   std::erase_if(answered_, [&](const auto& one) { return context_.now - one.second > kAnswerLasts; });
   answered_[end.device] = context_.now;
-  const RangeSet clear = (kept & topology_.spread_among_holders(store_.state(log), Apart::probably)) - was_clear;
+  const RangeSet clear =
+      (kept & topology_.spread_among_holders(store_.state(log), Apart::probably)) - was_clear;
   if (clear.empty()) return true;
   for (const Copy& other : store_.state(log).copies) {
     // It may have lost its disk while the way to this one was shut.

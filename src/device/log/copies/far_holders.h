@@ -11,8 +11,8 @@ namespace meshtime {
 class FarHolders {
  public:
   /// `on_ended` is called after each request.
-  FarHolders(Context& context, LogStore& store, Replicator& replicator, Topology& topology, HolderWatch& watch,
-             std::function<void()> on_ended)
+  FarHolders(Context& context, LogStore& store, Replicator& replicator, Topology& topology,
+             HolderWatch& watch, std::function<void()> on_ended)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -54,7 +54,7 @@ class FarHolders {
   std::function<void()> on_ended_;
   Progress progress_;
   std::map<DeviceId, Uptime> answered_;  ///< The holders that have lately taken a batch.
-  int explored_ = 0;                     ///< Ways tried since the last opening, or since entries last got clear.
+  int explored_ = 0;  ///< Ways tried since the last opening, or since entries last got clear.
   Uptime explored_at_;
   Uptime look_at_;
   Deadline fetch_at_ = Uptime{};  ///< Not set while lists are being fetched.

@@ -39,7 +39,7 @@ Terrain Mover::terrain() const {
 }
 
 LogStanding Mover::standing_of(const LogId& log) const {
-  Need need = ledger_.assess(log);
+  Assessment need = ledger_.assess(log);
   RangeSet hemmed_in = need.unspread.empty() ? RangeSet() : topology_.hemmed_in(need.state, need.unspread);
   return {std::move(need), std::move(hemmed_in)};
 }
@@ -399,7 +399,9 @@ void Mover::pay_archive(const CopyRule& rule, const Debt& whole) {
   if (archives_.progress().failures() > 0 && !archives_.flows()) job.bytes = 1;
   const std::optional<DeviceId> inward = archives_.first_relay();
   if (inward && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
-      !(debt.places - topology_.spread(state, Topology::Apart::probably) - replicator_.in_flight(debt.log, Way::away)).empty())
+      !(debt.places - topology_.spread(state, Topology::Apart::probably) -
+        replicator_.in_flight(debt.log, Way::away))
+           .empty())
     far_.ride_on(job, *inward);
   archives_.send(std::move(job), *route,
                  [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });

@@ -11,8 +11,9 @@ namespace meshtime {
 /// queues.
 class Mover {
  public:
-  Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings, Topology& topology,
-        Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch, const Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
+  Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
+        Topology& topology, Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch,
+        const Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),

@@ -99,7 +99,9 @@ bool Topology::is_there(const Copy& copy, Apart least) const {
 
 RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
                                         const std::function<bool(const Copy&)>& counts) const {
-  const auto is_counted = [&](const Copy& copy) { return is_there(copy, least) && (!counts || counts(copy)); };
+  const auto is_counted = [&](const Copy& copy) {
+    return is_there(copy, least) && (!counts || counts(copy));
+  };
   RangeSet places;
   for (const Copy& far : state.copies) {
     if (!is_far(far) || !is_counted(far)) continue;
@@ -120,14 +122,16 @@ RangeSet Topology::spread(const LogState& state, Apart least,
                           const std::function<bool(const Copy&)>& counts) const {
   if (!moves()) {
     // Those that were never owed a far copy have none.
-    const RangeSet unowed = state.far.empty() ? RangeSet() : state.far - held_once(state.copies, Copy::Kind::far);
+    const RangeSet unowed =
+        state.far.empty() ? RangeSet() : state.far - held_once(state.copies, Copy::Kind::far);
     return spread_among_holders(state, least, counts) | unowed;
   }
   RangeSet places = state.far;
   for (const Copy& copy : state.copies) {
     if (least < Apart::surely || !is_far(copy)) continue;
-    const bool is_surveyed = surroundings_.trusts_survey() &&
-                             std::ranges::all_of(copy.way, [&](DeviceId one) { return map_.is_surveyed(one); });
+    const bool is_surveyed =
+        surroundings_.trusts_survey() &&
+        std::ranges::all_of(copy.way, [&](DeviceId one) { return map_.is_surveyed(one); });
     if (!is_surveyed || (counts && !counts(copy))) places = places - copy.held;
   }
   return places;
@@ -159,7 +163,8 @@ bool Topology::can_hold(DeviceId device) const { return !shunned_.contains(devic
 const Topology::Reach& Topology::reach() const {
   const DeviceId from = start();
   const auto has_closed = [&](const Gap& gap) {
-    return gap.last == context_.self() && std::ranges::any_of(gap.beyond, [&](DeviceId one) { return hears(one); });
+    return gap.last == context_.self() &&
+           std::ranges::any_of(gap.beyond, [&](DeviceId one) { return hears(one); });
   };
   if (std::erase_if(gaps_, has_closed) == 0 && reach_ && reach_->edition == map_.edition() &&
       reach_->walk.stops[0].device == from && !reach_->until.due(context_.now))
@@ -176,7 +181,8 @@ const Topology::Reach& Topology::reach() const {
     if (found.is_enough || found.walk.stops.back().distance < furthest) break;
   }
   for (const auto& [device, until] : shunned_) found.until.no_later_than(until);
-  for (const Gap& gap : gaps_) found.until.no_later_than(found.is_enough ? gap.since + kGapLasts : Deadline());
+  for (const Gap& gap : gaps_)
+    found.until.no_later_than(found.is_enough ? gap.since + kGapLasts : Deadline());
   return found;
 }
 
@@ -197,7 +203,8 @@ void Topology::choose_poles(Reach& reach) const {
       const std::size_t span = near == nullptr ? kDevicesInAFall + fall.doubt : near->distance;
       // Among equals the choice must not change, as each new one costs a copy of all that is hemmed in.
       const net::Path poles{std::min(one, stop.device), std::max(one, stop.device)};
-      if (near == nullptr ? fall.is_cut_short() : span < reach.span || (span == reach.span && poles >= reach.poles))
+      if (near == nullptr ? fall.is_cut_short()
+                          : span < reach.span || (span == reach.span && poles >= reach.poles))
         continue;
       if (!can_hold(stop.device)) continue;
       reach.span = span;
@@ -210,10 +217,11 @@ void Topology::choose_poles(Reach& reach) const {
   std::erase(reach.poles, context_.self());
 }
 
-// Where tunnels fork near their ends, another tip may be the furthest. Hops round a distance up, but from each
-// device of a neighbourhood they round it differently.
+// Where tunnels fork near their ends, another tip may be the furthest. Hops round a distance up, but from
+// each device of a neighbourhood they round it differently.
 void Topology::add_rivals(Reach& reach) const {
-  for (std::size_t i = 0; i < reach.poles.size() && reach.poles.size() < kMostPoles && reach.walk.doubt > 0; ++i) {
+  for (std::size_t i = 0; i < reach.poles.size() && reach.poles.size() < kMostPoles && reach.walk.doubt > 0;
+       ++i) {
     std::map<DeviceId, int> sums;
     net::Path starts = map_.links(reach.poles[i]);
     starts.push_back(reach.poles[i]);
@@ -239,9 +247,11 @@ std::size_t Topology::onward(DeviceId first_hop) const {
 }
 
 // It counts only where the map says nothing. A loop makes the way that relays find longer than the distance.
-std::size_t Topology::short_by(const net::Heading& heading, const net::Path& way, std::size_t reckoned) const {
-  const bool is_short = heading.follows_a_route() ? moves() || way.back() != heading.ahead.back() || !has_room()
-                                                  : moves() && apart(way.front(), way.back()) == Apart::no;
+std::size_t Topology::short_by(const net::Heading& heading, const net::Path& way,
+                               std::size_t reckoned) const {
+  const bool is_short = heading.follows_a_route()
+                            ? moves() || way.back() != heading.ahead.back() || !has_room()
+                            : moves() && apart(way.front(), way.back()) == Apart::no;
   return is_short ? kDevicesInAFall : reckoned;
 }
 
@@ -251,10 +261,12 @@ std::vector<std::pair<DeviceId, RangeSet>> Topology::sides(const LogState& state
   if (!first) return {};
   if (context_.is_small_mine()) return {{*first, held_once(state.copies, Copy::Kind::far)}};
   std::vector<std::pair<DeviceId, RangeSet>> sides{{*first, {}}};
-  if (const std::optional<DeviceId> second = surroundings_.behind(*first)) sides.emplace_back(*second, RangeSet());
+  if (const std::optional<DeviceId> second = surroundings_.behind(*first))
+    sides.emplace_back(*second, RangeSet());
   for (auto& [hop, gone] : sides) {
     for (const Copy& copy : state.copies) {
-      if (is_far(copy) && copy.way.size() > (moves() ? 1U : 0U) && !surroundings_.are_opposite(hop, copy.way[0]))
+      if (is_far(copy) && copy.way.size() > (moves() ? 1U : 0U) &&
+          !surroundings_.are_opposite(hop, copy.way[0]))
         gone = gone | copy.held;
     }
   }
@@ -273,18 +285,22 @@ RangeSet Topology::hemmed_in(const LogState& state, const RangeSet& places) cons
   const bool is_much_too_near = around.span + kHop < kDevicesInAFall;
   bool is_beside_all = true;
   for (const DeviceId pole : around.poles) {
-    hemmed = hemmed & (is_much_too_near ? held_once(state.copies, Copy::Kind::far) : held_afar_by(state, pole));
+    hemmed =
+        hemmed & (is_much_too_near ? held_once(state.copies, Copy::Kind::far) : held_afar_by(state, pole));
     is_beside_all = is_beside_all && context_.peer(pole) != nullptr;
   }
   // A short copy adds little to an archive's.
-  return is_much_too_near && is_beside_all ? places : hemmed | (has_room() ? RangeSet() : places & state.archived());
+  return is_much_too_near && is_beside_all ? places
+                                           : hemmed | (has_room() ? RangeSet() : places & state.archived());
 }
 
-std::vector<std::pair<DeviceId, RangeSet>> Topology::holders(const LogState& state, const RangeSet& places) const {
+std::vector<std::pair<DeviceId, RangeSet>> Topology::holders(const LogState& state,
+                                                             const RangeSet& places) const {
   std::vector<std::pair<DeviceId, RangeSet>> all;
   if (!moves() && map_.places(context_.self())) all.emplace_back(context_.self(), places);
   for (const Copy& copy : state.copies) {
-    if (RangeSet held = copy.held & places; !held.empty() && is_there(copy, Apart::surely) && map_.places(copy.device))
+    if (RangeSet held = copy.held & places;
+        !held.empty() && is_there(copy, Apart::surely) && map_.places(copy.device))
       all.emplace_back(copy.device, std::move(held));
   }
   return all;
@@ -323,13 +339,15 @@ std::optional<std::pair<DeviceId, RangeSet>> Topology::cheapest(const LogState& 
     for (std::size_t i = 0; i < stops.size() && !fall.is_cut_short(); ++i) {
       if (fall.find(stops[i].device) != nullptr) continue;
       cleared[i] = cleared[i] | held;
-      has_slack[i] = has_slack[i] || map_.is_surveyed(holder) || fall.find(stops[stops[i].after].device) == nullptr;
+      has_slack[i] =
+          has_slack[i] || map_.is_surveyed(holder) || fall.find(stops[stops[i].after].device) == nullptr;
     }
   }
   std::optional<std::pair<DeviceId, RangeSet>> best;
   double least = 0;
   for (std::size_t i = 0; i < stops.size(); ++i) {
-    if (!cleared[i].contains(places.first()) || stops[i].device == context_.self() || !can_hold(stops[i].device))
+    if (!cleared[i].contains(places.first()) || stops[i].device == context_.self() ||
+        !can_hold(stops[i].device))
       continue;
     // Those that it leaves need a journey of their own.
     const double share = static_cast<double>(cleared[i].count()) / static_cast<double>(places.count());
@@ -438,7 +456,9 @@ void Topology::note_end(const net::Heading& heading, DeviceId end, std::size_t s
   }
   if (!heading.follows_a_route()) return;
   const auto passed = std::ranges::find(path, end) + 1;
-  const auto is_passed = [&](const Gap& gap) { return std::find(path.begin(), passed, gap.beyond[0]) != passed; };
+  const auto is_passed = [&](const Gap& gap) {
+    return std::find(path.begin(), passed, gap.beyond[0]) != passed;
+  };
   if (std::erase_if(gaps_, is_passed) > 0) {
     lane_ = heading.lane.number;
     if (reach_) reach_->until = context_.now;
@@ -484,8 +504,8 @@ std::optional<net::Heading> Topology::way_to_lists(bool at_random) {
   // With none, two lists are at odds, and either may be old.
   const Stop* first = useful.empty() ? &walk.stops[context_.random.next() % walk.stops.size()]
                                      : useful[at_random ? context_.random.next() % useful.size() : 0];
-  // An answer has the lists of all its sender's neighbours. Of those that nothing places, the furthest have the
-  // fewest links.
+  // An answer has the lists of all its sender's neighbours. Of those that nothing places, the furthest have
+  // the fewest links.
   const net::Path links = map_.links(first->device);
   const Stop* best = first->device == context_.self() ? &walk.stops[1] : first;
   for (const Stop* other : useful) {

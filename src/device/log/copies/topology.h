@@ -45,7 +45,8 @@ class Topology {
   /// How far relays are to reckon, on a way that they find. It allows for their errors.
   [[nodiscard]] std::size_t onward(DeviceId first_hop) const;
   /// For the `Copy` at the end of a way, whose relays `reckoned` that it should have led so much further.
-  [[nodiscard]] std::size_t short_by(const net::Heading& heading, const net::Path& way, std::size_t reckoned) const;
+  [[nodiscard]] std::size_t short_by(const net::Heading& heading, const net::Path& way,
+                                     std::size_t reckoned) const;
 
   /// Where a request has ended, and how much further the relays should have taken it.
   void note_end(const net::Heading& heading, DeviceId end, std::size_t short_by);
@@ -121,7 +122,8 @@ class Topology {
                                                                    const RangeSet& places) const;
   [[nodiscard]] std::vector<double> costs(const LogState& state, std::optional<DeviceId> inward) const;
   /// To the one holder that would get the oldest of the places clear, if there is one.
-  [[nodiscard]] std::optional<std::pair<DeviceId, RangeSet>> cheapest(const LogState& state, const RangeSet& places,
+  [[nodiscard]] std::optional<std::pair<DeviceId, RangeSet>> cheapest(const LogState& state,
+                                                                      const RangeSet& places,
                                                                       std::optional<DeviceId> inward) const;
   [[nodiscard]] std::optional<Leg> unmapped_leg(const LogState& state, const RangeSet& places,
                                                 std::optional<DeviceId> inward) const;
@@ -131,7 +133,7 @@ class Topology {
   Context& context_;
   const net::Surroundings& surroundings_;
   net::TunnelMap map_{context_};
-  mutable std::vector<Gap> gaps_;                 ///< These two lapse as the reach is worked out.
+  mutable std::vector<Gap> gaps_;  ///< These two lapse as the reach is worked out.
   mutable std::map<DeviceId, Uptime> shunned_;
   mutable std::optional<Reach> reach_;
   mutable std::vector<Fall> falls_;

@@ -13,7 +13,7 @@ struct DiskOwner {
   std::uint64_t capacity = 0;          ///< The largest that the store has had room to be; 0 if not known.
   std::vector<DeviceId> neighbours;    ///< The fixed ones.
   std::optional<PublicKey> key;        ///< One of the device's, which outlasts its number. Saved since 0.6.
-  std::vector<DeviceId> strays;  ///< Those that it has heard by a way that the survey lacks. Since 0.7.
+  std::vector<DeviceId> strays;        ///< Those that it has heard by a way that the survey lacks. Since 0.7.
 };
 
 /// In its flags: the row has a capacity, and a list after each neighbour.
