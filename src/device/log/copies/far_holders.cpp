@@ -18,6 +18,7 @@ constexpr Nanos kLeisure = 24;
 constexpr Nanos kAnswerLasts = kClearWithin / 4;
 constexpr Nanos kUsualHops = kDevicesInAFall / net::Surroundings::kLongestHop + 1;
 constexpr Nanos kScoutsPatience = 30 * kSecond;
+constexpr Nanos kFetchEveryOnBattery = 15 * kSecond;
 /// A holder that keeps nothing is passed over for this long.
 constexpr Nanos kUselessFor = 600 * kSecond;
 
@@ -142,6 +143,7 @@ void FarHolders::fetch_lists() {
   if (const auto heading = topology_.way_to_lists(fetched_in_vain_ > 0)) scout(*heading, true);
 }
 
+// A proof can wait, and all around may want theirs at once.
 void FarHolders::run() {
   if (context_.now < look_at_ || !fetch_at_.due(context_.now) || moves()) return;
   const auto awaits_proof = [](const auto& log) {
@@ -150,7 +152,10 @@ void FarHolders::run() {
     return !afar.empty() && !((afar & state.stored) - safely_archived(state.copies)).empty();
   };
   if (!replicator_.is_crowded() && std::ranges::any_of(store_.logs(), awaits_proof)) fetch_lists();
-  if (fetch_at_.is_set()) look_at_ = context_.now + kSecond;
+  if (context_.on_battery())
+    look_at_ = context_.now + kFetchEveryOnBattery;
+  else if (fetch_at_.is_set())
+    look_at_ = context_.now + kSecond;
 }
 
 Uptime FarHolders::explore(bool pressing) {
