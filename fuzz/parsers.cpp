@@ -24,6 +24,7 @@
 #include "device/wire/hop_map.h"
 #include "device/wire/news.h"
 #include "device/wire/votes.h"
+#include "device/net/neighbour_list.h"
 #include "fuzz/checks.h"
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
@@ -155,6 +156,8 @@ void messages(ByteView input) {
   Reader packet(input);
   (void)net::read_packet(packet);
   (void)net::decode_advert(input);
+  (void)net::SignedList{.bytes = {input.begin(), input.end()}}.read();
+  for (const net::SignedList& list : net::read_signed_lists(input)) (void)(list.read() && list.is_signed(roster));
   (void)net::ReportBundle::decode(input);
   if (const auto request = decode_request(input)) (void)encode_request(*request);
   (void)decode_log_state(input);

@@ -170,6 +170,7 @@ void read_small_tables(Keys& top, Scenario& scenario) {
   roster.whole("tolerated_faults", scenario.tolerated_faults, 0, 1);
   roster.number("frames_per_s", scenario.frames_per_s, 0.01, 100);
   roster.number("surveyed", scenario.surveyed, 0, 1);
+  roster.flag("coordinates", scenario.has_coordinates);
   roster.refuse_others("in [roster]");
 
   Keys disk = top.table("disk");

@@ -195,6 +195,13 @@ TunnelMap::Walk TunnelMap::walk(DeviceId start, std::size_t furthest, std::span<
   return walk;
 }
 
+TunnelMap::Walk TunnelMap::fall_around(DeviceId device, std::size_t devices) const {
+  const std::size_t doubt = walk(device, devices).doubt;
+  Walk fall = walk(device, devices - 1 + doubt);
+  fall.doubt = doubt;
+  return fall;
+}
+
 std::map<DeviceId, int> TunnelMap::hops_from(DeviceId start, int most) const {
   std::map<DeviceId, int> found{{start, 0}};
   Path order{start};

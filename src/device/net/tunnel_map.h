@@ -67,6 +67,8 @@ class TunnelMap {
   [[nodiscard]] bool places(DeviceId device) const { return lists_.contains(device) || is_surveyed(device); }
   /// The devices that lie at most so far from `start`.
   [[nodiscard]] Walk walk(DeviceId start, std::size_t furthest, std::span<const Gap> gaps = {}) const;
+  /// All that a fall on so many adjacent devices might take together with this one. It allows for the doubt.
+  [[nodiscard]] Walk fall_around(DeviceId device, std::size_t devices) const;
   /// The hops from `start` to the devices around it.
   [[nodiscard]] std::map<DeviceId, int> hops_from(DeviceId start, int most = 12) const;
 

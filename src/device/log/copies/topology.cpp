@@ -65,13 +65,6 @@ Uptime Topology::lists_are_renewed_from() const {
   return std::max(lists_count_from(), context_.now - lists_last());
 }
 
-Topology::Walk Topology::fall_around(DeviceId device) const {
-  const std::size_t doubt = map_.walk(device, kDevicesInAFall).doubt;
-  Walk walk = map_.walk(device, kDevicesInAFall - 1 + doubt);
-  walk.doubt = doubt;
-  return walk;
-}
-
 const Topology::Walk& Topology::known_fall_around(DeviceId device) const {
   std::erase_if(falls_, [&](const Fall& one) { return one.edition != map_.edition(); });
   for (const Fall& one : falls_) {

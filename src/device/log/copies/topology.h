@@ -103,7 +103,7 @@ class Topology {
   /// Lists that were learned before this prove nothing.
   [[nodiscard]] Uptime lists_count_from() const;
   [[nodiscard]] Uptime lists_are_renewed_from() const;
-  [[nodiscard]] Walk fall_around(DeviceId device) const;
+  [[nodiscard]] Walk fall_around(DeviceId device) const { return map_.fall_around(device, kDevicesInAFall); }
   /// The same, kept for the next question. It lasts until the next call.
   [[nodiscard]] const Walk& known_fall_around(DeviceId device) const;
   /// This device, or if the map does not place it a neighbour.
