@@ -80,7 +80,7 @@ RosterPtr Cast::roster(const Scheme& scheme) const {
       sites[id_of(device)].position = {std::llround(place.metres * 1000), 0, 0};
   }
   const RosterPtr founded =
-      open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme, kSealed, {}, {}, {}, sites), scheme);
+      open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme, kSealed, roster_format::kFirstVersion, {}, {}, sites), scheme);
   const Mine mine(*scenario_);
   std::map<DeviceId, std::set<DeviceId>> links;
   const auto surveyed =

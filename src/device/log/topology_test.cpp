@@ -34,7 +34,7 @@ struct Fork {
   LogMesh mesh;
 };
 
-TEST(Topology, AFarCopyLiesAFallFromTheFurtherHolderAndKeepsAwayFromAJunction) {
+TEST(Topology, AFarCopyGoesNoFurtherThanItMustAndKeepsAwayFromAJunction) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     Fork mine(100, 90, 58, seed);
     mine.mesh.survey();
@@ -46,18 +46,16 @@ TEST(Topology, AFarCopyLiesAFallFromTheFurtherHolderAndKeepsAwayFromAJunction) {
   }
 }
 
-TEST(Topology, AStampIsSentFurtherOnceTheHolderThatMadeItClearIsDestroyed) {
-  Fork mine(60, 60, 0);
+TEST(Topology, AStampIsSentFurtherOnceTheHolderThatMadeUpForTheDoubtIsDestroyed) {
+  Fork mine(66, 60, 42);
   mine.mesh.survey();
   mine.mesh.run(30 * kSecond);
   const StampResult stamp = mine.mesh.await(mine.mesh.stamp(30));
   mine.mesh.run(20 * kSecond);
-  ASSERT_EQ(mine.span_of(stamp), 20U);
-  for (const DeviceId holder : {26U, 34U}) mine.mesh.stop(holder);
-  mine.mesh.run(10 * kSecond);
-  EXPECT_TRUE(mine.mesh.get(30, stamp.id).clear != true || mine.span_of(stamp) >= 20);
+  ASSERT_THAT(mine.mesh.holders_of(stamp), testing::ElementsAre(10, 26, 30, 34));
+  for (const DeviceId holder : {31U, 32U, 33U, 34U}) mine.mesh.stop(holder);
   mine.mesh.run(kClearWithin);
-  EXPECT_GE(mine.span_of(stamp), 20U);
+  EXPECT_LE(mine.mesh.holders_of(stamp).front(), 6U);
   EXPECT_EQ(mine.mesh.get(30, stamp.id).clear, true);
 }
 

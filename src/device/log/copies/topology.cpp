@@ -90,6 +90,13 @@ bool Topology::is_there(const Copy& copy, Apart least) const {
          (least < Apart::surely && !surroundings_.knows_all());
 }
 
+// Nothing checks that a neighbour has kept its copy, so it may only make up for the map's doubt.
+bool Topology::may_pair(const Copy& copy, DeviceId far) const {
+  if (is_far(copy) || moves() || !map_.places(context_.self())) return true;
+  const Stop* stop = known_fall_around(context_.self()).find(far);
+  return stop == nullptr || stop->distance >= kDevicesInAFall;
+}
+
 RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
                                         const std::function<bool(const Copy&)>& counts) const {
   const auto is_counted = [&](const Copy& copy) {
@@ -105,7 +112,7 @@ RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
     for (const Copy& other : state.copies) {
       if (&other == &far || !is_counted(other)) continue;
       const RangeSet shared = (far.held & other.held) - places;
-      if (!shared.empty() && apart(other.device, far.device) >= least) places = places | shared;
+      if (!shared.empty() && may_pair(other, far.device) && apart(other.device, far.device) >= least) places = places | shared;
     }
   }
   return places;
@@ -287,14 +294,12 @@ RangeSet Topology::hemmed_in(const LogState& state, const RangeSet& places) cons
                                            : hemmed | (has_room() ? RangeSet() : places & state.archived());
 }
 
-std::vector<std::pair<DeviceId, RangeSet>> Topology::holders(const LogState& state,
-                                                             const RangeSet& places) const {
-  std::vector<std::pair<DeviceId, RangeSet>> all;
-  if (!moves() && map_.places(context_.self())) all.emplace_back(context_.self(), places);
+std::vector<Copy> Topology::holders(const LogState& state, const RangeSet& places) const {
+  std::vector<Copy> all;
+  if (!moves() && map_.places(context_.self())) all.push_back({context_.self(), Copy::Kind::far, places});
   for (const Copy& copy : state.copies) {
-    if (RangeSet held = copy.held & places;
-        !held.empty() && is_there(copy, Apart::surely) && map_.places(copy.device))
-      all.emplace_back(copy.device, std::move(held));
+    if (RangeSet held = copy.held & places; !held.empty() && is_there(copy, Apart::surely) && map_.places(copy.device))
+      all.push_back({copy.device, copy.kind, std::move(held)});
   }
   return all;
 }
@@ -327,13 +332,13 @@ std::optional<std::pair<DeviceId, RangeSet>> Topology::cheapest(const LogState& 
   const std::vector<Stop>& stops = reach().walk.stops;
   std::vector<RangeSet> cleared(stops.size());
   std::vector<bool> has_slack(stops.size());
-  for (const auto& [holder, held] : holders(state, places)) {
-    const Walk& fall = known_fall_around(holder);
+  for (const Copy& holder : holders(state, places)) {
+    const Walk fall = known_fall_around(holder.device);
     for (std::size_t i = 0; i < stops.size() && !fall.is_cut_short(); ++i) {
-      if (fall.find(stops[i].device) != nullptr) continue;
-      cleared[i] = cleared[i] | held;
-      has_slack[i] =
-          has_slack[i] || map_.is_surveyed(holder) || fall.find(stops[stops[i].after].device) == nullptr;
+      if (fall.find(stops[i].device) != nullptr || !may_pair(holder, stops[i].device)) continue;
+      cleared[i] = cleared[i] | holder.held;
+      has_slack[i] = has_slack[i] || map_.is_surveyed(holder.device) ||
+                     fall.find(stops[stops[i].after].device) == nullptr;
     }
   }
   std::optional<std::pair<DeviceId, RangeSet>> best;

@@ -99,6 +99,7 @@ class Topology {
   [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
   [[nodiscard]] bool hears(DeviceId device) const;
   [[nodiscard]] bool is_there(const Copy& copy, Apart least) const;
+  [[nodiscard]] bool may_pair(const Copy& copy, DeviceId far) const;
   [[nodiscard]] const net::TunnelMap::Lists& lists_of(const Walk& walk) const;
   /// Lists that were learned before this prove nothing.
   [[nodiscard]] Uptime lists_count_from() const;
@@ -118,8 +119,7 @@ class Topology {
   [[nodiscard]] std::vector<std::pair<DeviceId, RangeSet>> sides(const LogState& state,
                                                                  std::optional<DeviceId> inward) const;
   /// The fixed devices that have the places, each with those that it has.
-  [[nodiscard]] std::vector<std::pair<DeviceId, RangeSet>> holders(const LogState& state,
-                                                                   const RangeSet& places) const;
+  [[nodiscard]] std::vector<Copy> holders(const LogState& state, const RangeSet& places) const;
   [[nodiscard]] std::vector<double> costs(const LogState& state, std::optional<DeviceId> inward) const;
   /// To the one holder that would get the oldest of the places clear, if there is one.
   [[nodiscard]] std::optional<std::pair<DeviceId, RangeSet>> cheapest(const LogState& state,
