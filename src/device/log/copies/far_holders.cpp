@@ -128,9 +128,12 @@ void FarHolders::scout(const net::Heading& heading, bool asks_for_lists) {
     fetch_at_.clear();
   }
   replicator_.start(std::move(job), [this, heading, asks_for_lists](const Replicator::Outcome& outcome) {
-    const Statement* said = conclude(heading, outcome);
+    const Statement* said = said_at_the_end(heading, outcome);
+    const bool is_news = asks_for_lists && said != nullptr && topology_.learn(said->later);
+    // A route that was drawn on a worse map shows no gap by ending early.
+    if (!is_news) conclude(heading, outcome);
     if (asks_for_lists) {
-      fetched_in_vain_ = said != nullptr && topology_.learn(said->later) ? 0 : fetched_in_vain_ + 1;
+      fetched_in_vain_ = is_news ? 0 : fetched_in_vain_ + 1;
       const Nanos rest = fetched_in_vain_ == 0 ? 0 : kSecond << std::min(fetched_in_vain_ - 1, 12);
       fetch_at_ = context_.now + std::min(rest, topology_.lists_last());
     }
@@ -140,7 +143,9 @@ void FarHolders::scout(const net::Heading& heading, bool asks_for_lists) {
 
 void FarHolders::fetch_lists() {
   if (!fetch_at_.due(context_.now) || !topology_.wants_lists()) return;
-  if (const auto heading = topology_.way_to_lists(fetched_in_vain_ > 0)) scout(*heading, true);
+  auto heading = fetched_in_vain_ % 2 != 0 && topology_.gaps() > 0 ? topology_.way_to_explore() : std::nullopt;
+  if (!heading) heading = topology_.way_to_lists(fetched_in_vain_ > 0);
+  if (heading) scout(*heading, true);
 }
 
 // A proof can wait, and all around may want theirs at once.

@@ -135,6 +135,11 @@ void Mover::consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& age
 
 void Mover::run() {
   far_.run();
+  if (topology_.take_change()) {
+    for (const auto& [log, state] : store_.logs()) {
+      if (std::ranges::count(state.copies, Copy::Kind::far, &Copy::kind) > 0) wake(log);
+    }
+  }
   if (!look_at_.due(context_.now)) return;
   look_at_.clear();
   if (context_.now > busy_until_ + kLookForAWayEvery) spare_at_ = context_.now;

@@ -112,7 +112,7 @@ class Mover {
   LogStore& store_;
   Replicator& replicator_;
   const net::Surroundings& surroundings_;
-  const Topology& topology_;
+  Topology& topology_;
   Archives& archives_;
   ArchiveWatch& watch_;
   const Ledger& ledger_;

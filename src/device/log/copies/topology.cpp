@@ -147,6 +147,12 @@ RangeSet Topology::refuted(const LogState& state) const {
   return places.empty() ? places : places - spread_among_holders(state, Apart::probably);
 }
 
+bool Topology::take_change() {
+  std::uint64_t seen = 2 * map_.edition() + (surroundings_.knows_all() ? 1 : 0);
+  for (const RadioPeer& peer : context_.peers()) seen += moves() || peer.vehicle ? 0 : mix(peer.device + 1);
+  return std::exchange(seen_, seen) != seen;
+}
+
 DeviceId Topology::start() const {
   if (!moves() && map_.places(context_.self())) return context_.self();
   if (reach_ && hears(reach_->walk.stops[0].device) && reach_->walk.stops.size() > 1)

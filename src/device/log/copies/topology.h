@@ -37,6 +37,9 @@ class Topology {
   /// The places that a vehicle sent far by the relays' reckoning, and that the survey puts within one fall.
   [[nodiscard]] RangeSet refuted(const LogState& state) const;
 
+  /// Whether the map or the neighbours have changed since the last call, so that places may be owed again.
+  bool take_change();
+
   /// Those of the places that are at the furthest ends already, which one fall could still take.
   [[nodiscard]] RangeSet hemmed_in(const LogState& state, const RangeSet& places) const;
   /// The cheapest way that does some of the places good. Absent if all are hemmed in. Uploads begin at
@@ -138,6 +141,7 @@ class Topology {
   mutable std::optional<Reach> reach_;
   mutable std::vector<Fall> falls_;
   std::optional<DeviceId> avoided_;  ///< The first step of the last way that failed or ended short.
+  std::uint64_t seen_ = 0;  ///< A digest of what `take_change` last saw.
   int failures_ = 0;                 ///< In a row.
   std::uint8_t lane_ = 0;
 };
