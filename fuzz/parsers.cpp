@@ -10,6 +10,7 @@
 #include "device/log/store/log_state.h"
 #include "device/mac/mac.h"
 #include "device/net/health/health_wave.h"
+#include "device/net/neighbour_list.h"
 #include "device/record/accusation.h"
 #include "device/record/brief.h"
 #include "device/record/brief_receipts.h"
@@ -24,7 +25,6 @@
 #include "device/wire/hop_map.h"
 #include "device/wire/news.h"
 #include "device/wire/votes.h"
-#include "device/net/neighbour_list.h"
 #include "fuzz/checks.h"
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
@@ -157,7 +157,8 @@ void messages(ByteView input) {
   (void)net::read_packet(packet);
   (void)net::decode_advert(input);
   (void)net::SignedList{.bytes = {input.begin(), input.end()}}.read();
-  for (const net::SignedList& list : net::read_signed_lists(input)) (void)(list.read() && list.is_signed(roster));
+  for (const net::SignedList& list : net::read_signed_lists(input))
+    (void)(list.read() && list.is_signed(roster));
   (void)net::ReportBundle::decode(input);
   if (const auto request = decode_request(input)) (void)encode_request(*request);
   (void)decode_log_state(input);

@@ -75,12 +75,14 @@ MineRules Cast::rules() const {
 
 RosterPtr Cast::roster(const Scheme& scheme) const {
   Sites sites;
-  for (DeviceNumber device = 0; scenario_->has_coordinates && device < scenario_->layout.fixed_devices(); ++device) {
+  for (DeviceNumber device = 0; scenario_->has_coordinates && device < scenario_->layout.fixed_devices();
+       ++device) {
     if (const Place place = scenario_->layout.place_of(device); place.tunnel == 0)
       sites[id_of(device)].position = {std::llround(place.metres * 1000), 0, 0};
   }
-  const RosterPtr founded =
-      open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme, kSealed, roster_format::kFirstVersion, {}, {}, sites), scheme);
+  const RosterPtr founded = open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme,
+                                                     kSealed, roster_format::kFirstVersion, {}, {}, sites),
+                                        scheme);
   const Mine mine(*scenario_);
   std::map<DeviceId, std::set<DeviceId>> links;
   const auto surveyed =

@@ -107,7 +107,9 @@ TEST(Space, AVehiclesIndexDoesNotGrowWithItsJourneys) {
   constexpr DeviceId kVehicle = 12;
   LogMesh mesh(13, 1, {0, 1}, kMaxDevices, {kVehicle});
   DeviceId place = 0;
-  mesh.is_parted = [&](DeviceId a, DeviceId b) { return std::max(a, b) == kVehicle && std::min(a, b) / 4 != place; };
+  mesh.is_parted = [&](DeviceId a, DeviceId b) {
+    return std::max(a, b) == kVehicle && std::min(a, b) / 4 != place;
+  };
   const auto row_after_journeys = [&](int journeys) {
     for (int stop = 0; stop < 3 * journeys; ++stop, place = (place + 1) % 3) {
       mesh.run(30 * kSecond);

@@ -94,8 +94,9 @@ class ArchiveWatch {
   Deadline look_at_;
   Uptime quiet_until_;
   Uptime review_at_;
-  Uptime lapsed_at_;  ///< The next look for words that have lapsed.
-  Uptime rationed_until_;  ///< A gateway has changed too often, so earlier logs wait, lapsed, for its next review.
+  Uptime lapsed_at_;       ///< The next look for words that have lapsed.
+  Uptime rationed_until_;  ///< A gateway has changed too often, so earlier logs wait, lapsed, for its next
+                           ///< review.
   unsigned rounds_since_review_ = 0;
   std::optional<Checkpoint> checkpoint_;  ///< Waiting to go.
   Uptime checkpoint_at_;

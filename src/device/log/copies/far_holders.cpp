@@ -143,7 +143,8 @@ void FarHolders::scout(const net::Heading& heading, bool asks_for_lists) {
 
 void FarHolders::fetch_lists() {
   if (!fetch_at_.due(context_.now) || !topology_.wants_lists()) return;
-  auto heading = fetched_in_vain_ % 2 != 0 && topology_.gaps() > 0 ? topology_.way_to_explore() : std::nullopt;
+  auto heading =
+      fetched_in_vain_ % 2 != 0 && topology_.gaps() > 0 ? topology_.way_to_explore() : std::nullopt;
   if (!heading) heading = topology_.way_to_lists(fetched_in_vain_ > 0);
   if (heading) scout(*heading, true);
 }

@@ -62,7 +62,9 @@ bool Ledger::has_lapsed(const LogId& log) const {
 }
 
 void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
-  const auto is_silent = [&](const Copy& copy) { return is_archive(copy) && find_copy(answers, copy) == nullptr; };
+  const auto is_silent = [&](const Copy& copy) {
+    return is_archive(copy) && find_copy(answers, copy) == nullptr;
+  };
   strike_out(log, [&](const Copy& copy) { return is_silent(copy) && has_lapsed(copy, store_.state(log)); });
   store_.date_copies(log, [&](const Copy& copy) {
     return is_silent(copy) && context_.now - gateways_[gateway_of(copy)].heard > net::Routes::kOverdueAfter

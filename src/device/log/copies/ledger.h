@@ -49,11 +49,11 @@ class Ledger {
         events_(std::move(events)) {}
 
   /// A round renews all that was said on its gateway's cable in the same edition. A new edition puts the last
-  /// in doubt, and a failed archive is refuted. True if that archive has been struck out, and is back. Relays may
-  /// hold a round back, so it is dated against this device's `date`.
+  /// in doubt, and a failed archive is refuted. True if that archive has been struck out, and is back. Relays
+  /// may hold a round back, so it is dated against this device's `date`.
   bool note_round(const net::Advert& advert, Nanos date);
-  /// The archives in reach have been asked about a log, and these have answered. Any other is struck out if its
-  /// word has lapsed. Otherwise that lapses now, unless its rounds are heard.
+  /// The archives in reach have been asked about a log, and these have answered. Any other is struck out if
+  /// its word has lapsed. Otherwise that lapses now, unless its rounds are heard.
   void note_inventory(const LogId& log, std::span<const Copy> answers);
   Audit& audit_of(DeviceId far_holder) { return audits_[far_holder]; }
   void end_audit(DeviceId far_holder) { audits_.erase(far_holder); }
@@ -69,8 +69,8 @@ class Ledger {
   [[nodiscard]] Duty duty_to(const LogId& log) const;
   [[nodiscard]] Assessment assess(const LogId& log) const { return assess(log, duty_to(log), context_.now); }
   [[nodiscard]] Exposure exposure(Uptime now) const { return exposure(now, &Assessment::exposed); }
-  /// For a gateway. The first report after a silence goes before the archives can have been asked, so it takes
-  /// their old words.
+  /// For a gateway. The first report after a silence goes before the archives can have been asked, so it
+  /// takes their old words.
   [[nodiscard]] Exposure exposure_to_report() const;
   /// Nothing says how old an entry of another start is, so it is taken to be overdue.
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;

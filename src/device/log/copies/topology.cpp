@@ -112,7 +112,8 @@ RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
     for (const Copy& other : state.copies) {
       if (&other == &far || !is_counted(other)) continue;
       const RangeSet shared = (far.held & other.held) - places;
-      if (!shared.empty() && may_pair(other, far.device) && apart(other.device, far.device) >= least) places = places | shared;
+      if (!shared.empty() && may_pair(other, far.device) && apart(other.device, far.device) >= least)
+        places = places | shared;
     }
   }
   return places;
@@ -304,7 +305,8 @@ std::vector<Copy> Topology::holders(const LogState& state, const RangeSet& place
   std::vector<Copy> all;
   if (!moves() && map_.places(context_.self())) all.push_back({context_.self(), Copy::Kind::far, places});
   for (const Copy& copy : state.copies) {
-    if (RangeSet held = copy.held & places; !held.empty() && is_there(copy, Apart::surely) && map_.places(copy.device))
+    if (RangeSet held = copy.held & places;
+        !held.empty() && is_there(copy, Apart::surely) && map_.places(copy.device))
       all.push_back({copy.device, copy.kind, std::move(held)});
   }
   return all;

@@ -141,7 +141,7 @@ class Topology {
   mutable std::optional<Reach> reach_;
   mutable std::vector<Fall> falls_;
   std::optional<DeviceId> avoided_;  ///< The first step of the last way that failed or ended short.
-  std::uint64_t seen_ = 0;  ///< A digest of what `take_change` last saw.
+  std::uint64_t seen_ = 0;           ///< A digest of what `take_change` last saw.
   int failures_ = 0;                 ///< In a row.
   std::uint8_t lane_ = 0;
 };

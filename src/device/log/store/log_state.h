@@ -20,7 +20,7 @@ struct Copy {
   std::size_t short_by = 0;  ///< How much further that way should have led.
   RangeSet shown;            ///< The `spared` places for which this disk has that holder's receipt.
   // These two are kept for archives, and are not saved. So after a start, each word has lapsed.
-  Uptime said = kLongAgo;                           ///< When it last vouched for this, or a gateway did on its behalf.
+  Uptime said = kLongAgo;                ///< When it last vouched for this, or a gateway did on its behalf.
   std::optional<std::uint16_t> edition;  ///< Of the gateway through which it spoke.
 
   /// Gateways may share a collector's key, and each speaks of its own archive.
