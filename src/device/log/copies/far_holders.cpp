@@ -18,7 +18,7 @@ constexpr Nanos kLeisure = 24;
 constexpr Nanos kAnswerLasts = kClearWithin / 4;
 constexpr Nanos kUsualHops = kDevicesInAFall / net::Surroundings::kLongestHop + 1;
 constexpr Nanos kScoutsPatience = 30 * kSecond;
-constexpr Nanos kFetchEveryOnBattery = 15 * kSecond;
+constexpr Nanos kFetchEveryOnBattery = 4 * kSecond;
 /// A holder that keeps nothing is passed over for this long.
 constexpr Nanos kUselessFor = 600 * kSecond;
 

@@ -484,9 +484,12 @@ void Topology::reopen() {
   lane_ = 0;
 }
 
+// A fall goes by the distance, whatever gaps there are.
 bool Topology::wants_lists() const {
-  return !context_.is_small_mine() && surroundings_.knows_places() && context_.now >= lists_count_from() &&
-         lists_of(reach().walk).whole_at < lists_are_renewed_from();
+  if (context_.is_small_mine() || !surroundings_.knows_places() || context_.now < lists_count_from())
+    return false;
+  const auto in_reach = lists_of(reach().walk).whole_at;
+  return std::min(in_reach, lists_of(known_fall_around(start())).whole_at) < lists_are_renewed_from();
 }
 
 std::optional<net::Heading> Topology::way_to_lists(bool at_random) {
@@ -519,7 +522,13 @@ std::optional<net::Heading> Topology::way_to_lists(bool at_random) {
         std::pair(other->distance, -other->links) > std::pair(best->distance, -best->links))
       best = other;
   }
-  return route(walk, *best);
+  net::Heading heading = route(walk, *best);
+  // Any that lists it may be the one that leads there.
+  for (const DeviceId one : map_.places(best->device) ? net::Path() : map_.links(best->device)) {
+    if (one != context_.self() && !net::contains(heading.ahead, one))
+      heading.ahead.insert(heading.ahead.end() - 1, one);
+  }
+  return heading;
 }
 
 bool Topology::learn(ByteView lists) {
