@@ -15,6 +15,7 @@ Bookkeeper::Bookkeeper(Context& shared, net::Net& carrier, CopyLimits limits)
              .on_died_or_revived = [this] { watch.tell_all(); }}) {}
 
 void Bookkeeper::on_loaded() {
+  network.surroundings.recall(store.strays());
   keys.open();
   finder.open();
   issuer.on_loaded();
@@ -66,10 +67,7 @@ void Bookkeeper::on_round(const net::Advert& advert, Nanos date) {
   watch.on_round(advert);
 }
 
-void Bookkeeper::on_opening() {
-  far_places.forget();
-  mover.on_opening();
-}
+void Bookkeeper::on_opening() { mover.on_opening(); }
 
 void Bookkeeper::on_shrunk(DeviceId neighbour) {
   watch.on_shrunk(neighbour);
@@ -90,7 +88,7 @@ void Bookkeeper::run_copies() {
   near.run();
   restorer.run();
   watch.run();
-  far_places.run();
+  if (store.loaded()) store.set_strays(network.surroundings.strays());
   clearance.run();
   archive_watch.run();
   ledger.run();
