@@ -79,6 +79,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [A long life for the log](records/a-long-life-for-the-log.md) | A property test takes eight logs through 25 faults in turn, and found three bugs. | Partly replaced: a key [may now have two stamps](records/a-retry-key-names-an-event.md). |
 | [A retry key names an event](records/a-retry-key-names-an-event.md) | A device catches up for at most 12 s and then logs the event, and inquiries fold its tries. That removed 2,600 lines. | Stands. |
 | [A small store that is full keeps its keys](records/a-small-full-store-keeps-its-keys.md) | A full store refuses stamps rather than drop its last 4,096 retry keys. | Stands. |
+| [A stamp that may be a retry says so](records/a-stamp-that-may-be-a-retry.md) | A device that cannot rule out an earlier try now signs that, and readers prove only that such an event came no later than its stamp. That closed three false verdicts with no new version of the record. A retry also waits for a holder in reach, which closed three ways to a second stamp. | Stands. |
 | [A way for every entry](records/a-way-for-every-entry.md) | One function gives every exposed entry a way to one of the mine's furthest ends, so none is left unsent. | Partly replaced: the survey now picks [the ends](records/the-poles-of-a-mine.md). |
 | [Bytes for each stamp](records/bytes-for-each-stamp.md) | Chained receipts and rounded evidence halved an uploaded stamp to 202 bytes, and raised capacity by a third. | Stands. |
 | [Carrying records on crowded air](records/crowded-air.md) | Lateness must add no traffic. With leaner entries, that took a gateway's tunnel from 14 witnessed stamps a second to 25. | Stands. |
@@ -128,6 +129,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Revocation goes by covers](archive/revocation-by-covers.md) | The authority signs which entries of a revoked device it still trusts, and no clock decides. | Stands. |
 | [Segments](archive/segments.md) | One open file takes every device's rows and is closed into segments, which took a gateway from 200 entries a second to about 3,000. | Partly replaced: the open file is [a plain log](archive/whole-commits.md), not SQLite. |
 | [The same cost at any age](archive/cost-at-any-age.md) | With 22 million stamps every goal is met, but a question still costs a little for each segment. | Stands. |
+| [The stream gives the timeline's verdicts](archive/one-verdict-for-every-reader.md) | `events` now asks the class that `timeline` asks, for each line's name, caution and doubt, and tells of later doubts by default. A follower still hands over a new event without waiting for the archive to be judged. | Stands. |
 | [What clears an unread source](archive/decision-unread-parts.md) | A failed reading stayed a fault until the archive held all that it might have missed. | Replaced by [signed heads](archive/signed-heads.md). |
 | [Where a counter carries time](archive/decision-unbroken-counters.md) | A counter carries time only along stretches in which neighbours are shown to have watched it. | Stands. |
 | [Whole commits in the open file](archive/whole-commits.md) | The open file is a log that is only appended to, so no reader or copier meets half a commit. | Stands. |
