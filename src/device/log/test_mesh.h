@@ -133,7 +133,7 @@ class LogMesh {
   void start(DeviceId device) {
     stop(device);
     Node& node = nodes[device];
-    node.boot = random.next();
+    const bool is_new = std::exchange(node.boot, random.next()) == 0;
     node.started = now;
     node.losses = node.losses_noted = 0;
     node.air.waiting.clear();
@@ -144,7 +144,8 @@ class LogMesh {
                                               .boot = node.boot,
                                               .key = node.key,
                                               .roster = roster,
-                                              .on_battery = node.on_battery},
+                                              .on_battery = node.on_battery,
+                                              .is_new = is_new},
                                      owner, Uptime{}, node.limits);
     node.log->set_cable(true, Uptime{});
   }

@@ -161,6 +161,7 @@ void LogStore::on_index(DiskIndex index) {
   was_empty_ = !index.owner && !index.has_state && logs_.empty();
   if (index.owner) {
     neighbours_ = index.owner->neighbours;
+    strays_ = index.owner->strays;
     capacity_ = index.owner->capacity;
   }
   if (losses_ > 0) note_at_ = context_.now;
@@ -264,7 +265,7 @@ void LogStore::save_state(Row row, std::function<void(bool durable)> saved) {
 
 Row LogStore::owner() const {
   return owner_row({context_.self(), context_.roster().authority(), capacity_, neighbours_,
-                    context_.roster().entry(context_.self()).value_or(RosterEntry{}).key});
+                    context_.roster().entry(context_.self()).value_or(RosterEntry{}).key, strays_});
 }
 
 // It keeps pace with the times of the device's own stamps, so those can place a log that comes back.
@@ -680,6 +681,22 @@ void LogStore::doubt_copies(const LogId& log, const RangeSet& places) {
     std::erase_if(changed.copies, [](const Copy& copy) { return copy.held.empty(); });
   });
   events_.on_copy_lost();
+}
+
+void LogStore::forget_holders(const LogId& log, const RangeSet& places) {
+  const auto has_some = [&](const Copy& copy) {
+    return copy.kind == Copy::Kind::near && context_.peer(copy.device) == nullptr &&
+           !(copy.held & places).empty();
+  };
+  if (std::ranges::none_of(state(log).copies, has_some)) return;
+  update(log, [&](LogState& changed) {
+    for (Copy& copy : changed.copies) {
+      if (!has_some(copy)) continue;
+      copy.held = copy.held - places;
+      copy.shown = copy.shown & copy.held;
+    }
+    std::erase_if(changed.copies, [](const Copy& copy) { return copy.held.empty(); });
+  });
 }
 
 void LogStore::owe_archives(const LogId& log, const RangeSet& places) {
