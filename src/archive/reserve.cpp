@@ -97,8 +97,7 @@ void write_with_reserve(const fs::path& folder, const fs::path& file, std::uint6
       const Draft draft(file.parent_path() == folder || file.extension() == OpenFile::kEnding
                             ? file.parent_path() / "draft"
                             : file);
-      spare.empty() ? DraftFile(draft.path(), {}, Publish::new_secret).publish()
-                    : fs::rename(spare, draft.path());
+      spare.empty() ? publish_file(draft.path(), {}, Publish::new_secret) : fs::rename(spare, draft.path());
       if (!fs::is_empty(draft.path())) fs::resize_file(draft.path(), 0);
       fill(draft.path());
       sync_file(draft.path());

@@ -321,12 +321,13 @@ class Retirement(Rig):
         self.ask("bundle", archive, *late[2:], "--out", bundle := self.place("bundle"))
         self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
         spoilt = Path(shutil.copytree(shelf, self.place("spoilt")))
-        os.truncate(file := next(spoilt.iterdir()), file.stat().st_size // 2)
-        self.assertIn("damaged", text("segments", "attach", archive, spoilt, code=2))
-        saved = Path(shutil.copytree(archive, self.place("saved")))
-        shutil.copy(file, saved / "segments")
-        text("segments", "mend", saved)
-        self.assertGreater(*(self.ask("audit", each)["entries"] for each in (saved, archive)))
+        os.truncate(file := next(spoilt.glob("*.db")), file.stat().st_size // 2)
+        attached, copied = (Path(shutil.copytree(archive, self.place(name))) for name in ("attached", "copied"))
+        self.assertIn("only the sound rows", text("segments", "attach", attached, spoilt, code=1))
+        shutil.copy(file, copied / "segments")
+        text("segments", "mend", copied)
+        for saved in (attached, copied):
+            self.assertGreater(*(self.ask("audit", each)["entries"] for each in (saved, archive)))
         lost = answers[0].splitlines()[1].split(",")[1]
         self.assertIn("retired", text("export", archive, lost, "--out", self.folder / "record", code=1))
         self.assertIn("retired", text("bundle", archive, *early[2:], "--out", self.place("bundle"), code=1))
@@ -396,7 +397,7 @@ class Retirement(Rig):
                     self.assertTrue(said == whole or "in a retired segment" in said[2], (how, move, call, said))
                     if not failed or not any(archive.glob("segments/*.retired")) and move[0] == "attach":
                         break
-                    self.assertLess(call, 50)
+                    self.assertLess(call, 50, (how, move, failed))
                 self.assertEqual((call > 1 or "write" in calls, said == whole), (True, move[0] == "attach"))
         self.assertEqual(*(self.ask("audit", each)["findings"] for each in (archive, self.whole)))
         self.assertEqual({file.suffix or file.name for file in shelf.iterdir()}, {".db", ".identity"})

@@ -136,7 +136,9 @@ std::uint64_t volume_of(const fs::path& folder) {
 bool is_under_bare_folder(const fs::path& folder) {
   const fs::path above = nearest_existing(folder);
   std::error_code unlisted;
-  return !is_mount_root(above) && device_of(above) == device_of("/") && fs::is_empty(above, unlisted);
+  // One that is closed to others may be this program's, from a run that was cut short.
+  return !is_mount_root(above) && device_of(above) == device_of("/") && fs::is_empty(above, unlisted) &&
+         (fs::status(above, unlisted).permissions() & fs::perms::others_all) != fs::perms::none;
 }
 
 }  // namespace meshtime
