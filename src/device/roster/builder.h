@@ -18,7 +18,8 @@ using Sites = std::map<DeviceId, Site>;
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme = ed25519(), TrueTime effective = {},
                    std::uint32_t version = roster_format::kFirstVersion, std::span<const DeviceId> first = {},
-                   const std::optional<PublicKey>& spare = {}, const Sites& sites = {});
+                   const std::optional<PublicKey>& spare = {}, const Sites& sites = {},
+                   bool guard_spare = true);
 
 /// The voters of the next seating, one safe step nearer to those that a fresh draw among the devices `alive`
 /// would give. Absent when they are those already. If a quorum is alive, one is after the step.
@@ -83,9 +84,9 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr place(const Roster& roster, std::span<const NewPlace> places) const;
   [[nodiscard]] RosterPtr set_gateways(const Roster& roster, std::span<const DeviceId> devices,
                                        bool gateway) const;
-  /// Replaces any spare key that there was.
+  /// Replaces any spare key that there was. If that one signs, the new one is guarded.
   [[nodiscard]] RosterPtr name_spare(const Roster& roster, const PublicKey& spare) const;
-  /// All that a spare key can do: from then on, only the successor signs.
+  /// The spare signs this. From then on, only the successor signs.
   [[nodiscard]] RosterPtr name_successor(const Roster& roster, const PublicKey& successor) const;
 
  private:

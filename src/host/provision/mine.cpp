@@ -126,10 +126,23 @@ Mine Mine::recover(const std::filesystem::path& folder, const std::filesystem::p
   return Mine(folder);
 }
 
-void Mine::make_spare(const std::filesystem::path& file, TrueTime now) {
+void Mine::make_spare(const std::filesystem::path& file, TrueTime now, std::filesystem::path present) {
   const KeyPair spare = generate_key();
+  if (!is_draft()) {
+    if (present.empty() && roster_->spare_is_guarded()) {
+      present = folder_ / kSpareKeyFile;
+      if (!exists(present))
+        throw BadInput("only the spare key can replace the spare: name its file with --spare");
+    }
+    const KeyPair signer = present.empty() ? key_ : read_key(present);
+    if (!present.empty() && signer.public_key != roster_->spare())
+      throw BadInput(
+          fmt::format("{} is not this roster's spare key: name its file with --spare", present.string()));
+    RosterPtr next = RosterAuthority(signer, now).name_spare(*roster_, spare.public_key);
+    write_key(file, spare);
+    return commit(std::move(next));
+  }
   write_key(file, spare);
-  if (!is_draft()) return commit(authority(now).name_spare(*roster_, spare.public_key));
   Draft next = draft();
   next.spare = spare.public_key;
   found(next, now);
@@ -205,8 +218,8 @@ Mine::Draft Mine::draft() const {
 
 void Mine::found(const Draft& draft, TrueTime now, std::uint32_t version, std::span<const DeviceId> first) {
   const auto [entries, sites] = entries_and_sites(draft.devices, 0);
-  commit(open_roster(
-      build_roster(key_, draft.rules, entries, ed25519(), now, version, first, draft.spare, sites)));
+  commit(open_roster(build_roster(key_, draft.rules, entries, ed25519(), now, version, first, draft.spare,
+                                  sites, roster_->spare_is_guarded())));
 }
 
 }  // namespace meshtime
