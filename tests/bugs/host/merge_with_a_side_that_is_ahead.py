@@ -18,7 +18,7 @@ def case(folder: Path) -> None:
     text("roster", "new-era", "--mine", copy, "--date", late, *voters)
     mine.install(0)
     for number in AHEAD:
-        text("roster", "install", copy / "roster", "--device", mine.devices[number])
+        text("roster", "install", copy / "roster", "--era-ahead", "--device", mine.devices[number])
     mine.cut(range(3), AHEAD)
     mine.start()
     until(lambda: mine.synchronized(*AHEAD), "the time that is ahead")
