@@ -4,11 +4,12 @@ Right: `compare` gives no gap across the pause that misses the true one. With CH
 `battery`, and each guest's chip runs on, as the hypervisor's would. With CONTROL=1 all the clocks run on.
 """
 
+import json
 import os
 import time
 from pathlib import Path
 
-from rig import ask, require
+from rig import require
 from rig.hosts import CONTROL, Guests, command, fit_chip, half_width_us, say
 
 CHIP = os.environ.get("CHIP") == "1"
@@ -32,7 +33,9 @@ def case(folder: Path) -> None:
     mine.stop()
     command("collect", folder / "archive", *mine.devices, mine.archives[0], "--roster", mine.roster)
     say(command("compare", shot["id"], fall["id"], "--archive", folder / "archive").stdout)
-    gap = ask("compare", shot["id"], fall["id"], "--archive", folder / "archive")
+    compared = command("compare", shot["id"], fall["id"], "--archive", folder / "archive", "--json")
+    gap = json.loads(compared.stdout)
+    assert compared.returncode == gap["in_doubt"], compared  # A pause that was noticed puts the stamps near it in doubt.
     least = fall["asked"] - shot["answered"]
     require(gap["gap_most_ns"] is None or int(gap["gap_most_ns"]) >= least,
             f"stamps {least / 1e9:.3f} s apart are proven at most {int(gap['gap_most_ns'] or 0) / 1e9:.3f} s apart. "
