@@ -16,7 +16,7 @@ class Surroundings {
 
   /// Called at least once for each beacon, which shows whether the device has been frozen.
   void on_awake();
-  void on_list(DeviceId from, ByteView list);
+  void on_list(DeviceId from, ByteView bytes);
   void run();
   [[nodiscard]] Deadline next_timer() const { return trickle_.next_timer(); }
 

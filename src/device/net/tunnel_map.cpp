@@ -153,6 +153,7 @@ const TunnelMap::Node& TunnelMap::node(DeviceId device) const {
                : -squared_distance(positions[from], positions[to]);
   };
   std::vector<double> near;
+  near.reserve(own.size());
   for (std::size_t i = 0; i < own.size(); ++i) near.push_back(nearness(self, i));
   for (std::size_t i = 0; i < own.size(); ++i) {
     const double back = nearness(i, self);

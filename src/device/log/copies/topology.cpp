@@ -180,6 +180,7 @@ const Topology::Reach& Topology::reach() const {
   if (reach_ && reach_->is_enough)
     std::erase_if(gaps_, [&](const Gap& gap) { return gap.since + kGapLasts <= context_.now; });
   std::vector<net::TunnelMap::Gap> gaps;
+  gaps.reserve(gaps_.size());
   for (const Gap& gap : gaps_) gaps.emplace_back(gap.last, gap.beyond[0]);
   Reach& found = reach_.emplace(map_.edition());
   for (const std::size_t furthest : {kUsualRoute, 2 * kDevicesInAFall}) {
