@@ -44,7 +44,8 @@ bool is_marked(const StampResult& result) {
 }
 
 /// Restarts device 0 on a sound, empty, old or damaged disk, with any of its neighbours out of reach.
-void upset(LogMesh& mesh, Random& random, std::vector<TestDisk>& backups) {
+/// True if it is an old one.
+bool upset(LogMesh& mesh, Random& random, std::vector<TestDisk>& backups) {
   backups.push_back(mesh.nodes[0].disk);
   const Nanos fault = random.below(4);
   if (fault == 1) mesh.nodes[0].disk = {};
@@ -54,6 +55,7 @@ void upset(LogMesh& mesh, Random& random, std::vector<TestDisk>& backups) {
   mesh.start(0);
   if (fault == 3)
     mesh.salvage(0, [&](ByteView key) { return is_of(Table::retries, key) && random.below(2) == 0; });
+  return fault == 2;
 }
 
 void expect_a_true_try(const StampResult& result, const StampRequest& event) {
@@ -70,8 +72,9 @@ void try_at_random(std::uint64_t seed) {
   Random random(seed);
   std::vector<TestDisk> backups;
   std::vector<std::pair<StampRequest, std::vector<StampResult>>> events;
+  bool was_put_back = false;
   for (int step = 0; step < 30; ++step) {
-    if (random.below(3) == 0) upset(mesh, random, backups);
+    was_put_back = (random.below(3) == 0 && upset(mesh, random, backups)) || was_put_back;
     const bool is_new = events.empty() || random.below(3) == 0;
     if (is_new) {
       const auto boot = random.below(2) == 0 ? std::optional(mesh.nodes[0].boot) : std::nullopt;
@@ -86,13 +89,18 @@ void try_at_random(std::uint64_t seed) {
       return std::ranges::any_of(mesh.holders_of(earlier),
                                  [&](DeviceId one) { return !mesh.nodes[one].cut_off; });
     });
+    // An old disk that lacks the only copy is the same as one that never saw the key.
+    const bool left_a_sign =
+        !tries.empty() && (!was_put_back || std::ranges::any_of(tries, [&](const StampResult& earlier) {
+          return !mesh.holders_of(earlier).empty();
+        }));
     const Nanos began = mesh.now;
     const StampResult result = ask(mesh, event);
     ASSERT_EQ(result.error, "") << step;
     EXPECT_LT(mesh.now - began, 14 * kSecond) << step;
     EXPECT_EQ(std::ranges::count(tries, result.record, &StampResult::record) > 0, is_in_reach) << step;
     expect_a_true_try(result, event);
-    if (!is_in_reach && (!tries.empty() || event.boot)) {
+    if (!is_in_reach && (left_a_sign || event.boot)) {
       EXPECT_EQ(is_marked(result), event.at_call) << step;
     }
     tries.push_back(result);

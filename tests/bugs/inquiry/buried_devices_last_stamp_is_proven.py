@@ -12,8 +12,9 @@ from rig.inquiry import meshtime_run
 
 def case(folder: Path) -> None:
     archive, _ = collected(folder, 200, """
+        {at_s = 88, do = "burst", devices = [1], stamps_each = 2, within_s = 0.01},
         {at_s = 90, do = "clock_fault", devices = [5], step_us = -5000, for_s = 1},
-        {at_s = 90.01, do = "burst", devices = [1, 5], stamps_each = 2, within_s = 0.01},
+        {at_s = 90.01, do = "burst", devices = [5], stamps_each = 2, within_s = 0.01},
         {at_s = 90.07, do = "kill", devices = [5]}""")
     assert not (folder / "mine/devices/5").exists()
     meshtime_run("seal", archive)
