@@ -165,7 +165,7 @@ TEST_F(MineViewTest, AVehicleIsNotDeadForHavingDrivenOnWhileReportsGoAstray) {
   EXPECT_EQ(view().with_problem[0], 1);
 }
 
-TEST_F(MineViewTest, DISABLED_AVehicleThatANeighbourStillHearsIsNotDead) {
+TEST_F(MineViewTest, AVehicleThatANeighbourStillHearsIsNotDead) {
   update(authority.enrol(*roster, std::array{RosterEntry{.key = test_key(9).public_key, .vehicle = true}}));
   report.devices.push_back({6, 4, 130 * kSecond, report.devices[0].health, {0}});
   report.devices[0].health.lost = {6};
@@ -182,6 +182,15 @@ TEST_F(MineViewTest, AnotherGatewaysWordYieldsOnlyToAllTheNeighbours) {
   EXPECT_EQ(view().devices.at(0).status(), "silent");
   report.devices[3].neighbours = {2};
   EXPECT_EQ(view().with_problem[0], 0) << "as beyond a fall";
+}
+
+TEST_F(MineViewTest, AFindingListsItsPlacesWhateverTheOrderOfTheNames) {
+  update(authority.place(
+      *roster, std::vector<NewPlace>{{4, "30 m"}, {0, "900 m"}, {2, "0 m"}, {1, "900 m"}, {3, "60 m"}}));
+  for (HeardDevice& heard : report.devices) heard.health.too_thin = true;
+  const Finding finding = view().findings.at(0);
+  EXPECT_THAT(finding.places, ElementsAre("30 m", "900 m", "0 m", "60 m"));
+  EXPECT_EQ(finding.where(2), "30 m; 900 m and 2 more places");
 }
 
 TEST_F(MineViewTest, ADeviceIsNotSilentForAFewMinutesAfterItIsEnrolled) {

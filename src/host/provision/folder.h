@@ -34,8 +34,11 @@ void write_first_key(const std::filesystem::path& folder, const KeyPair& key);
 /// Removes that mark. True only if it was there, and is gone for good.
 bool take_unstarted_mark(const std::filesystem::path& folder);
 
-void pin_authority(const std::filesystem::path& folder, const PublicKey& authority);
+void pin_authority(const std::filesystem::path& folder, const PublicKey& authority,
+                   const std::optional<PublicKey>& signer = {});
 std::optional<PublicKey> pinned_authority(const std::filesystem::path& folder);
+/// The authority's successor, if one was pinned with it.
+std::optional<PublicKey> pinned_signer(const std::filesystem::path& folder);
 /// True from `meshtime join` until the folder has a roster.
 bool awaits_roster(const std::filesystem::path& folder);
 
