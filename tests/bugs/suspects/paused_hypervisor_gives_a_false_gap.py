@@ -35,7 +35,7 @@ def case(folder: Path) -> None:
     say(command("compare", shot["id"], fall["id"], "--archive", folder / "archive").stdout)
     compared = command("compare", shot["id"], fall["id"], "--archive", folder / "archive", "--json")
     gap = json.loads(compared.stdout)
-    assert compared.returncode == gap["in_doubt"], compared  # A pause that was noticed puts the stamps near it in doubt.
+    assert compared.returncode == gap["in_doubt"], compared  # A known pause puts stamps near it in doubt.
     least = fall["asked"] - shot["answered"]
     require(gap["gap_most_ns"] is None or int(gap["gap_most_ns"]) >= least,
             f"stamps {least / 1e9:.3f} s apart are proven at most {int(gap['gap_most_ns'] or 0) / 1e9:.3f} s apart. "
