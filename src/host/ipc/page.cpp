@@ -257,7 +257,7 @@ class PageWriter::Impl {
     try {
       publish_file(assured_file(name_),
                    {reinterpret_cast<const std::uint8_t*>(outlooks.data()), outlooks.size_bytes()},
-                   Publish::replace);
+                   Publish::in_memory);
       assured_ = Descriptor(open(assured_file(name_).c_str(), O_RDONLY | O_CLOEXEC));
       struct flock alive {
         .l_type = F_RDLCK

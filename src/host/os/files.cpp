@@ -105,7 +105,7 @@ DraftFile::DraftFile(fs::path file, ByteView bytes, Publish how) : file_(std::mo
   fd_ = own(mkostemp(name.data(), O_CLOEXEC), "write", file_);
   draft_.text = std::move(name);
   give_to_folder_owner(fd_.get(), file_);
-  require(fchmod(fd_.get(), how == Publish::replace ? 0644 : 0600) == 0 || is_unsupported(errno),
+  require(fchmod(fd_.get(), how == Publish::new_secret ? 0600 : 0644) == 0 || is_unsupported(errno),
           "set the mode of", file_);
   while (!bytes.empty()) {
     const ssize_t written = write(fd_.get(), bytes.data(), bytes.size());
@@ -116,7 +116,7 @@ DraftFile::DraftFile(fs::path file, ByteView bytes, Publish how) : file_(std::mo
 }
 
 void DraftFile::publish() {
-  require(fsync(fd_.get()) == 0, "write", file_);
+  require(how_ == Publish::in_memory || fsync(fd_.get()) == 0, "write", file_);
   if (how_ == Publish::new_secret) {
     if (link(draft_.text.c_str(), file_.c_str()) == 0)
       return require(unlink(draft_.text.c_str()) == 0, "create", file_);
@@ -131,7 +131,7 @@ void sync_folder_of(const fs::path& file) { require(fsync(open_folder_of(file).g
 
 void publish_file(const fs::path& file, ByteView bytes, Publish how) {
   DraftFile(file, bytes, how).publish();
-  sync_folder_of(file);
+  if (how != Publish::in_memory) sync_folder_of(file);
 }
 
 void overwrite_file(const fs::path& file, ByteView bytes) {

@@ -30,6 +30,7 @@ void change_mode(const std::filesystem::path& path, std::filesystem::perms mode,
 enum class Publish : std::uint8_t {
   replace,     ///< Readable by all. Readers see the old file or the new one.
   new_secret,  ///< Mode 0600. Refuses to replace a file.
+  in_memory,   ///< As `replace`, but with no sync, so that a daemon's loop never waits for one.
 };
 
 /// Writes a file whole or not at all, durably. When root writes, the file goes to the owner of its folder.
