@@ -26,7 +26,7 @@ All are in `archive/keeper.cpp`, on facts from `host/os/medium.cpp`.
 
 The identity is a random number, hashed with the birth of the folder. So a rename keeps it, and no copy has it. A mirror's gateway keeps the note, so the mirror needs nothing writable but its archive. `collect --free` keeps it beside the key, and if it cannot, gives only to a confirmed archive.
 
-The first version doubted every empty folder. A `retire` that was killed just after making its shelf was then refused for good. The folders that these programs make are closed to other users and a mount point seldom is, so only an open one is doubted.
+The first version doubted every empty folder. A `retire` that was killed just after making its shelf was then refused for good. The folders that these programs make are closed to other users and a mount point seldom is, so only an open one is doubted. The same tester then filled a bare mount point with the daily backup, after which it looked meant. So doubted archives count as nothing.
 
 ## What lost
 
@@ -42,7 +42,7 @@ These were weighed against the cases, and not built.
 | an option that confirms | It would stay in the daily job for ever. A mark inside the folder is away when the disk is |
 | a key in the daemon's settings for trials | The commands have no settings, and a rig would need it in each file |
 
-An overlay gives its upper layer's figures, but its own type. So that layer is asked for a file's map of blocks, which ext4, XFS, btrfs and F2FS have and memory lacks. ZFS and raw flash lack it too, and are told by their block size and by counting no inodes. Those two were not tried, nor were zram and the device mapper. An image file in memory was.
+An overlay gives its upper layer's figures, but its own type. So that layer is asked for a file's map of blocks, which ext4, XFS, btrfs and F2FS have and memory lacks. ZFS and raw flash lack it too, and are told by their block size and by counting no inodes. Those two were not tried, nor were zram and the device mapper. An image file in memory was. The tester got past this with btrfs on such an image, whose disks are now asked for; with an image that was deleted; and with an overlay on one. Only the overlay's options name that layer, so they are read, but only ever to refuse.
 
 ## Who may, and what may go
 
@@ -52,11 +52,11 @@ Any collector's key could have a gateway with `keep_days` give up its records. N
 
 ## Earlier archives
 
-One gains its identity when it is first mirrored into or given to, and keeps the place by which gateways knew it. Reading needs none, so a read-only archive or shelf is never written. A gateway whose note is still of 0.6 begins no new archive.
+One gains its identity when it is first mirrored into or given to, and keeps the place by which gateways knew it. Reading needs none, so a read-only archive or shelf is never written. The notes of 0.6 are still read, though never written. At first they were not, and a tester (a model) had an upgraded job give to the archive that 0.6 had left under a bare mount point.
 
 ## What cannot be told
 
-- A first use under a bare mount point that is not empty, or is closed to other users, or is not on the root disk, or is a container's volume. It is the same as a folder that was meant.
+- A first use under a bare mount point that has other files in it, or is closed to other users, or is not on the root disk, or is a container's volume. It is the same as a folder that was meant.
 - A disk that was cloned block by block.
 - On FAT and FUSE with no birth times, a copy from its original. The volume's type still tells most.
 

@@ -69,6 +69,21 @@ Identity write_identity(const fs::path& folder, const fs::path& records, std::ui
   return made;
 }
 
+bool is_doubted(const fs::path& folder) {
+  const std::optional<Identity> kept = identity_in(folder);
+  return kept && kept->trust == static_cast<unsigned>(Trust::doubted);
+}
+
+/// All that is in it may have been written while its disk was away.
+bool is_bare(const fs::path& folder, int depth = 3) try {
+  return std::ranges::all_of(fs::directory_iterator(folder), [&](const fs::directory_entry& inner) {
+    return fs::is_directory(inner.symlink_status()) &&
+           (is_doubted(inner) || (depth > 0 && !fs::is_empty(inner) && is_bare(inner, depth - 1)));
+  });
+} catch (const std::system_error&) {
+  return false;  // It is somebody else's.
+}
+
 struct Known {
   std::string scope;
   Keeper keeper;
@@ -98,6 +113,11 @@ Keeper read_keeper(Reader& in) {
           in.varint(1) != 0};
 }
 
+Trust trust_at(const fs::path& folder) {
+  const fs::path above = nearest_existing(folder);
+  return is_doubted(above) || (may_be_a_mount_point(above) && is_bare(above)) ? Trust::doubted : Trust::plain;
+}
+
 void give_identity(const fs::path& folder, const fs::path& records, Trust trust) {
   if (!identity_in(folder)) write_identity(folder, records, line_at(folder), trust);
 }
@@ -106,7 +126,7 @@ Keeper identify(const fs::path& folder, const fs::path& records) {
   Keeper keeper{.volume = volume_of(records), .is_in_memory = is_in_memory(records)};
   std::optional<Identity> kept = identity_in(folder);
   if (!exists(records) || (!kept && fs::is_empty(records))) {
-    keeper.trust = is_under_bare_folder(folder) ? Trust::doubted : Trust::plain;
+    keeper.trust = trust_at(folder);
     return keeper;
   }
   if (!kept) kept = write_identity(folder, records, line_before_0_7(folder), Trust::plain);
@@ -124,6 +144,28 @@ void confirm(const fs::path& folder, const fs::path& records) {
   const std::optional<Identity> kept = identity_in(folder);
   // A copy takes over its original's line, so that the original is no longer given to.
   write_identity(folder, records, kept ? kept->line : line_before_0_7(folder), Trust::confirmed);
+}
+
+bool lacks_disk_of_0_6(const fs::path& folder, const fs::path& stem) {
+  const fs::path real = fs::weakly_canonical(absolute(folder));
+  std::error_code unlisted;
+  return std::ranges::any_of(
+      fs::directory_iterator(absolute(stem).parent_path(), unlisted), [&](const fs::path& note) {
+        if (!note.filename().string().starts_with(stem.filename().string())) return false;
+        std::istringstream lines(text_in(note));
+        std::string used;
+        std::string line;
+        std::getline(std::getline(lines, used), line);
+        const fs::path point = line;
+        return point.is_absolute() && std::ranges::mismatch(point, real).in1 == point.end() &&
+               !(exists(point) && is_mount_root(point));
+      });
+}
+
+Keeper heeding_0_6(Keeper keeper, const fs::path& folder, const fs::path& stem) {
+  if (keeper.trust == Trust::plain && lacks_disk_of_0_6(folder, fs::path(stem) += ".mount-"))
+    keeper.trust = Trust::doubted;
+  return keeper;
 }
 
 Keepers::Keepers(fs::path note, std::string scope) : note_(std::move(note)), scope_(std::move(scope)) {}
@@ -168,10 +210,9 @@ std::string Keepers::objection_to(const Keeper& keeper, const fs::path& giver) c
     return "it is kept in memory, which a reboot would empty";
   if (keeper.birthmark != 0 && keeper.birthmark == birthmark_of(giver))
     return "it keeps its records in the very folder that would give them up";
-  const std::string doubt =
-      keeper.trust == Trust::doubted
-          ? "it begins in an empty folder of the root disk, as if a disk is not mounted there"
-          : doubt_of(keeper);
+  const std::string doubt = keeper.trust == Trust::doubted
+                                ? "it is in what looks like a mount point whose disk is not mounted"
+                                : doubt_of(keeper);
   return doubt.empty() ? doubt : fmt::format("{}. {}", doubt, kConfirm);
 }
 

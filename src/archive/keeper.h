@@ -16,7 +16,7 @@ inline constexpr const char* kKeepersFile = "keepers";
 
 enum class Trust : std::uint8_t {
   plain,
-  doubted,    ///< It was begun in what may be a mount point without its disk.
+  doubted,    ///< It is in what may be a mount point without its disk.
   confirmed,  ///< An operator has said that this very folder is meant.
 };
 
@@ -35,11 +35,19 @@ Keeper read_keeper(Reader& in);
 // `folder` is an archive or a shelf, and `records` the folder that has its segments. These throw
 // std::runtime_error.
 
-/// For one that has just been made. Trust it as `is_under_bare_folder` said just before.
+/// Of one that would be made there. It is doubted in a possible mount point that has nothing but doubted
+/// ones.
+Trust trust_at(const std::filesystem::path& folder);
+/// For one that has just been made. Trust it as `trust_at` said just before.
 void give_identity(const std::filesystem::path& folder, const std::filesystem::path& records, Trust trust);
 /// One that has records and no identity gains it here.
 Keeper identify(const std::filesystem::path& folder, const std::filesystem::path& records);
 void confirm(const std::filesystem::path& folder, const std::filesystem::path& records);
+/// Whether version 0.6 noted that it used a disk above the folder, which is now not mounted. The names of its
+/// notes begin with `stem`.
+bool lacks_disk_of_0_6(const std::filesystem::path& folder, const std::filesystem::path& stem);
+/// The same keeper, doubted if that is so and it is not confirmed.
+Keeper heeding_0_6(Keeper keeper, const std::filesystem::path& folder, const std::filesystem::path& stem);
 
 /// What one giver remembers, in a file that others may share under another `scope`.
 class Keepers {

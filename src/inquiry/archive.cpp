@@ -310,7 +310,7 @@ bool Archive::owns(const fs::path& file) {
 void Archive::create(const fs::path& path, const Roster& roster, bool is_meant) {
   if (exists(path)) return;
   require_lasting(path);
-  const bool is_doubted = !is_meant && is_under_bare_folder(path);
+  const archive::Trust trust = is_meant ? archive::Trust::plain : archive::trust_at(path);
   // The folder of notes comes first, so that a creation that was cut short can be told from a stranger's
   // folder.
   if (!is_vacant(path) && !is_half_made(path) && !exists(path))
@@ -320,8 +320,7 @@ void Archive::create(const fs::path& path, const Roster& roster, bool is_meant) 
   change_mode(path, fs::perms::owner_all);
   make_folder(path / kNotesFolder, Owner::of_parent);
   archive::Store::create(path / kSegmentsFolder);
-  archive::give_identity(path, path / kSegmentsFolder,
-                         is_doubted ? archive::Trust::doubted : archive::Trust::plain);
+  archive::give_identity(path, path / kSegmentsFolder, trust);
   save_roster(path / kRosterFile, roster);
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }

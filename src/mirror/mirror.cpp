@@ -43,11 +43,12 @@ Haul exchange(Channel& channel, const Ask& ask) {
 /// never waits for that.
 class Reliever {
  public:
-  Reliever(Depot& depot, Channel& channel, DeviceId gateway, bool is_wanted)
-      : depot_(depot),
+  Reliever(Depot& depot, Channel& channel, DeviceId gateway, const Plan& plan)
+      : plan_(plan),
+        depot_(depot),
         channel_(channel),
         gateway_(gateway),
-        due_(is_wanted ? host_now() : HostTime::never()) {}
+        due_(plan.relieves ? host_now() : HostTime::never()) {}
   ~Reliever() { is_ending_ = true; }
   Reliever(const Reliever&) = delete;
   Reliever& operator=(const Reliever&) = delete;
@@ -73,7 +74,7 @@ class Reliever {
                     kRelieveAgainAfter);
       lacks_retired_ = lacks_retired_ || !ask.holds_retired;
     }
-    ask.keeper = depot_.keeper();
+    ask.keeper = heeding_0_6(depot_.keeper(), plan_.archive, plan_.key_file);
     Haul haul = exchange(channel_, ask);
     depot_.keep_roster(std::move(haul.roster), gateway_);
     if (haul.at_end) {
@@ -100,6 +101,7 @@ class Reliever {
     due_ = host_now() + span;
   }
 
+  const Plan& plan_;
   Depot& depot_;
   Channel& channel_;
   DeviceId gateway_;
@@ -175,7 +177,7 @@ class Line {
     const auto gateway = depot_.gateway_with(channel.peer());
     if (!gateway) throw std::runtime_error("its key is no gateway's in the roster");
     Depot::Reading reading = depot_.begin(*gateway, address_);
-    Reliever reliever(depot_, channel, *gateway, plan_.relieves);
+    Reliever reliever(depot_, channel, *gateway, plan_);
     std::string addresses;
     const auto read = [&](archive::Cursor after, bool waits, bool is_for_a_gap) {
       const RosterPtr roster = depot_.roster();

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <fstream>
 #include <set>
 
 #include "common/base/text.h"
@@ -146,11 +145,9 @@ void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHol
   });
 }
 
-void ArchiveWriter::require_own(bool exists) const {
+void ArchiveWriter::require_own() const {
   std::string doubt = keepers_in(note_, path_).doubt_of(inquiry::Archive::keeper_at(path_));
-  // The note of version 0.6 begins with the path at which it had an archive.
-  if (std::string line; !exists && std::getline(std::ifstream(note_), line) && line == path_.string())
-    doubt = "it is gone, and its disk perhaps is not mounted";
+  if (archive::lacks_disk_of_0_6(path_, note_)) doubt = "its disk is not mounted";
   if (doubt.empty()) return;
   throw std::runtime_error(fmt::format("{} is not used, as {}. To go on with what is there, delete {}",
                                        path_.string(), doubt, note_.string()));
@@ -158,7 +155,7 @@ void ArchiveWriter::require_own(bool exists) const {
 
 void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source) {
   const bool exists = inquiry::Archive::exists(path_);
-  if (!note_.empty()) require_own(exists);
+  if (!note_.empty()) require_own();
   if (!exists && opened_ && std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
     throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
   const auto owner = note_.empty() ? std::nullopt : std::optional(self);

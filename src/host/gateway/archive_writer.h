@@ -48,7 +48,7 @@ class ArchiveWriter {
   void keep_up();
   void require_running();
   /// Throws unless that is its own archive, or may take its place.
-  void require_own(bool exists) const;
+  void require_own() const;
   void open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source);
   /// Tells the device, and the log, how the archive stands.
   void tell(bool up, const std::string& problem);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/btrfs.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
@@ -17,6 +18,7 @@
 #include <fstream>
 
 #include "common/base/error.h"
+#include "common/base/text.h"
 #include "host/os/descriptor.h"
 
 namespace meshtime {
@@ -71,9 +73,39 @@ bool is_disk_in_memory(const fs::path& device) {
   const std::string name = real.filename();
   std::string image;
   std::getline(std::ifstream(real / "loop/backing_file"), image);
-  return name.starts_with("ram") || name.starts_with("zram") ||
+  return image.ends_with(" (deleted)") || name.starts_with("ram") || name.starts_with("zram") ||
          (fs::exists(image, none) && is_in_memory(image)) ||
          std::ranges::any_of(fs::directory_iterator(real / "slaves", none), is_disk_in_memory);
+}
+
+/// btrfs gives each subvolume a device of its own, which is no disk.
+bool has_btrfs_disk_in_memory(const fs::path& folder) {
+  const Descriptor opened(open(folder.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  btrfs_ioctl_fs_info_args about{};
+  if (!opened || ioctl(opened.get(), BTRFS_IOC_FS_INFO, &about) != 0) return false;
+  std::string uuid = to_hex(about.fsid);
+  for (const std::size_t at : {20U, 16U, 12U, 8U}) uuid.insert(at, "-");
+  std::error_code none;
+  return std::ranges::any_of(fs::directory_iterator("/sys/fs/btrfs/" + uuid + "/devices", none),
+                             is_disk_in_memory);
+}
+
+/// Only its options say which disk that is. The path may be out of sight, so it can only show harm.
+fs::path upper_layer_of(const fs::path& overlay) {
+  const dev_t device = device_of(overlay);
+  const std::string numbers = fmt::format(" {}:{} ", major(device), minor(device));
+  constexpr std::string_view kOption = ",upperdir=";
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    const std::size_t at = line.find(kOption);
+    if (at == std::string::npos || line.find(numbers) == std::string::npos) continue;
+    line.erase(0, at + kOption.size());
+    fs::path upper = line.substr(0, line.find(','));
+    const auto is_it =
+        upper.is_absolute() && file_system_of(upper).f_blocks == file_system_of(overlay).f_blocks;
+    if (is_it && device_of(upper) != device) return upper;
+  }
+  return {};
 }
 
 }  // namespace
@@ -90,7 +122,11 @@ bool is_in_memory(const fs::path& folder) {
   const fs::path path = nearest_existing(folder);
   const struct statfs system = file_system_of(path);
   const auto type = static_cast<std::uint32_t>(system.f_type);
-  if (type == OVERLAYFS_SUPER_MAGIC) return has_upper_layer_in_memory(path, system);
+  if (type == BTRFS_SUPER_MAGIC) return has_btrfs_disk_in_memory(path);
+  if (type == OVERLAYFS_SUPER_MAGIC) {
+    const fs::path upper = upper_layer_of(path);
+    return has_upper_layer_in_memory(path, system) || (!upper.empty() && is_in_memory(upper));
+  }
   const dev_t device = device_of(path);
   return type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC ||
          is_disk_in_memory(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)));
@@ -133,12 +169,11 @@ std::uint64_t volume_of(const fs::path& folder) {
   return mixed({static_cast<std::uint32_t>(system.f_type), high == 0 ? 0 : low, high, birthmark_of(root)});
 }
 
-bool is_under_bare_folder(const fs::path& folder) {
-  const fs::path above = nearest_existing(folder);
-  std::error_code unlisted;
+bool may_be_a_mount_point(const fs::path& folder) {
+  std::error_code unknown;
   // One that is closed to others may be this program's, from a run that was cut short.
-  return !is_mount_root(above) && device_of(above) == device_of("/") && fs::is_empty(above, unlisted) &&
-         (fs::status(above, unlisted).permissions() & fs::perms::others_all) != fs::perms::none;
+  return !is_mount_root(folder) && device_of(folder) == device_of("/") &&
+         (fs::status(folder, unknown).permissions() & fs::perms::others_all) != fs::perms::none;
 }
 
 }  // namespace meshtime

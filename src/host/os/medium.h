@@ -23,7 +23,7 @@ bool is_mount_root(const std::filesystem::path& folder);
 std::uint64_t birthmark_of(const std::filesystem::path& folder);
 /// Stands for a file system, or for the folder of one that a container was given.
 std::uint64_t volume_of(const std::filesystem::path& folder);
-/// Whether it would be made in an empty folder of the root disk, as a mount point is while its disk is away.
-bool is_under_bare_folder(const std::filesystem::path& folder);
+/// Whether it is a folder of the root disk, such as a disk is mounted on, with none on it now.
+bool may_be_a_mount_point(const std::filesystem::path& folder);
 
 }  // namespace meshtime

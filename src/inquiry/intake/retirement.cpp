@@ -24,6 +24,7 @@ using archive::Segment;
 
 /// A stamp from further in the future than this says nothing of a segment's age.
 constexpr std::int64_t kDatesAgreeS = 3600;
+constexpr std::uint64_t kRoomForANote = 1 << 20;
 
 /// Whether the copy reads back from its disk as the segment of that name.
 bool copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to) {
@@ -123,11 +124,14 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
   };
   refuse_if(std::ranges::any_of(files_in(folder), is_an_archives) ? "an archive keeps its own files there"
                                                                   : "");
-  refuse_if(keepers.objection_to(archive::identify(folder, folder), own));
+  refuse_if(keepers.objection_to(
+      archive::heeding_0_6(archive::identify(folder, folder), folder, archive.folder() / ".shelf"), own));
   make_folder(folder);
   archive::give_identity(folder, folder, archive::Trust::plain);
   const archive::Keeper shelf = archive::identify(folder, folder);
-  refuse_if(keepers.admit(shelf, own));
+  // On a full disk the note waits, as the reserve of version 0.6 is only one file.
+  const bool has_room = room_in(own).value_or(DiskRoom{kRoomForANote}).bytes >= kRoomForANote;
+  if (has_room) refuse_if(keepers.admit(shelf, own));
   const auto copy = [&](const Segment& segment) {
     if (!copy_segment(segment.name(), own, folder)) {
       fs::remove(folder / segment.file(kDataEnding).filename());
@@ -137,7 +141,9 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
                   ? ""
                   : "another folder has taken its place");
   };
-  return retire(archive, {.age = age, .secure = copy, .shelf = folder});
+  const Retired done = retire(archive, {.age = age, .secure = copy, .shelf = folder});
+  if (!has_room) std::ignore = keepers.admit(shelf, own);
+  return done;
 }
 
 Retired attach(const Archive& archive, const fs::path& from, Interval<MeshTime> span) {

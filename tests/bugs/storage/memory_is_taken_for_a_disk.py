@@ -16,7 +16,8 @@ def case(folder: Path) -> None:
     mine = Mine(folder, 4)
     mine.settle()
     mine.stop()
-    places = {name: folder / name for name in ("tmpfs", "ramfs", "overlay", "deep-overlay", "disk", "disk-overlay")}
+    places = {name: folder / name for name in ("tmpfs", "ramfs", "overlay", "deep-overlay", "disk", "disk-overlay",
+                                               "image-overlay", "deleted")}
     for place in places.values():
         place.mkdir()
     for kind in ("tmpfs", "ramfs"):
@@ -24,7 +25,11 @@ def case(folder: Path) -> None:
     real_disk(places["disk"])
     places["image"] = places["tmpfs"] / "image"
     real_disk(places["image"], size_mb=32)
-    for overlay, upper in (("overlay", "tmpfs"), ("deep-overlay", "ramfs"), ("disk-overlay", "disk")):
+    places["btrfs"] = places["tmpfs"] / "btrfs"
+    real_disk(places["btrfs"], "btrfs")
+    real_disk(places["deleted"], size_mb=32).unlink()
+    for overlay, upper in (("overlay", "tmpfs"), ("deep-overlay", "ramfs"), ("disk-overlay", "disk"),
+                           ("image-overlay", "image")):
         layers = [places[upper] / each for each in ("upper", "work")]
         for each in layers:
             each.mkdir()
