@@ -84,7 +84,7 @@ bool has_btrfs_disk_in_memory(const fs::path& folder) {
   btrfs_ioctl_fs_info_args about{};
   if (!opened || ioctl(opened.get(), BTRFS_IOC_FS_INFO, &about) != 0) return false;
   std::string uuid = to_hex(about.fsid);
-  for (const std::size_t at : {20U, 16U, 12U, 8U}) uuid.insert(at, "-");
+  for (const std::size_t at : {20U, 16U, 12U, 8U}) uuid.insert(at, 1, '-');
   std::error_code none;
   return std::ranges::any_of(fs::directory_iterator("/sys/fs/btrfs/" + uuid + "/devices", none),
                              is_disk_in_memory);

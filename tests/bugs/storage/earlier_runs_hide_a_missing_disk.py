@@ -14,7 +14,7 @@ from rig.archives import command, own_cache, states
 def case(folder: Path) -> None:
     own_cache(folder)
     shutil.unpack_archive(SOURCE / "tests/released/version-0.5.tar.xz", folder)
-    gateway, archive, bare, noted = (folder / name for name in ("daemons/archive", "all", "bare", "noted"))
+    gateway, archive, bare, noted = (folder / name for name in ("daemons/surface1/archive", "all", "bare", "noted"))
     text("segments", "mend", gateway)
     text("collect", archive, gateway)
     for point in (bare, noted):
