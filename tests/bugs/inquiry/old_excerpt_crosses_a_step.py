@@ -25,7 +25,7 @@ def case(folder: Path) -> None:
         require(done.returncode == 0 and done.stdout.splitlines()[-1].split(":")[0] == verdict,
                 f"of {bundle}: {done.stdout}")
 
-    row = next(row for row in rows(folder / "old.csv") if row["reconciled"] == "1" and row["utc"])
+    row = next(row for row in rows(folder / "old.csv") if row["reconciled"] == "1" and row["true_earliest_ns"])
     record, *exported = ask("export", archive, row["id"], "--out", folder / "record")["files"]
 
     def earliest(*notes: object) -> int:
