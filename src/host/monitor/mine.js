@@ -246,7 +246,7 @@ function showPinned(heading, leading) {
 function showAlarms() {
   const isSeen = (/** @type {Alarm} */ each) => seenAlarms.ids.has(each.id);
   const fresh = repeatsLast(alarms.filter((each) => !isSeen(each)));
-  const labels = countLabels(fresh);
+  const labels = countKinds(fresh);
   shownSince = new Map(fresh.slice(0, Math.max(rowsShown.alarms, labels.size))
                            .map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
   const count = fresh.length ?

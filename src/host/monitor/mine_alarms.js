@@ -7,6 +7,8 @@
 
 const ALARM_PAUSE_MS = 400;
 const ALARM_PATIENCE_MS = 5000;
+/** About three lines of the pinned bar. */
+const ROOM_FOR_LABELS = 400;
 
 /** Counts seconds. One of these clocks stops while the computer sleeps, and the other can be set back. */
 function stopwatch() {
@@ -30,25 +32,37 @@ function firstOfEach(alarms, kindOf) {
 }
 
 /**
- * Puts first the newest of each label, and then of each device, so that a run of tremors hides no other
+ * An alarm's kind is its label. If the labels are too many to show, those that differ only in numbers are one
+ * kind, so that a sensor which numbers its alarms hides no other.
+ * @param {Alarm[]} alarms
+ * @returns {(alarm: Alarm) => string}
+ */
+function kindsOf(alarms) {
+  const fit = [...new Set(alarms.map((each) => each.label))].join('').length <= ROOM_FOR_LABELS;
+  return ({label}) => fit ? label : label.replace(/(?<!\p{L})\d+/gu, '#');
+}
+
+/**
+ * Puts first the newest of each kind, and then of each device, so that a run of tremors hides no other
  * alarm.
  * @param {Alarm[]} newestFirst
  */
 function repeatsLast(newestFirst) {
+  const kindOf = kindsOf(newestFirst);
   return [...new Set([
-    ...firstOfEach(newestFirst, (each) => each.label),
-    ...firstOfEach(newestFirst, (each) => `${each.device} ${each.label}`), ...newestFirst
+    ...firstOfEach(newestFirst, kindOf),
+    ...firstOfEach(newestFirst, (each) => `${each.device} ${kindOf(each)}`), ...newestFirst
   ])];
 }
 
 /**
- * How many there are with each label.
+ * How many there are of each kind.
  * @param {Alarm[]} alarms
  */
-function countLabels(alarms) {
+function countKinds(alarms) {
   /** @type {Map<string, number>} */
   const counts = new Map();
-  for (const {label} of alarms) counts.set(label, (counts.get(label) ?? 0) + 1);
+  for (const kind of alarms.map(kindsOf(alarms))) counts.set(kind, (counts.get(kind) ?? 0) + 1);
   return counts;
 }
 
