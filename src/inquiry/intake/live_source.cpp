@@ -33,10 +33,29 @@ bool has_a_gateway(const Roster& roster) {
   return false;
 }
 
-/// What an earlier visit freed, and holders that missed it still have. They erase only on a present word.
-RangeSet left_with_holders(const LogState& state) {
-  return state.collected & state.erased &
-         (held_once(state.copies, Copy::Kind::near) | held_once(state.copies, Copy::Kind::far));
+/// What earlier visits freed, that holders still have and the archive does too. They erase only on a present
+/// word.
+std::vector<Acknowledgement> missed_notices(const std::map<LogId, LogState>& index, const Archive& archive) {
+  std::vector<Acknowledgement> missed;
+  for (const auto& [log, state] : index) {
+    const RangeSet held =
+        held_once(state.copies, Copy::Kind::near) | held_once(state.copies, Copy::Kind::far);
+    for (const Acknowledgement& notice : state.notices) {
+      const RangeSet places(notice.first, notice.end);
+      if (notice.log != log || (places & held).empty() || !(places - state.erased).empty()) continue;
+      const archive::Places asked{{log, places}};
+      if (!archive::includes(archive::proven_among(archive.upkeep(), asked), asked)) continue;
+      std::optional<Digest> last;
+      bool is_chain = true;
+      const auto link = [&](const Entry& entry) {
+        is_chain = is_chain && last.value_or(entry.previous) == entry.previous;
+        last = entry_hash(encode_payload(entry), archive.roster()->scheme());
+      };
+      archive.volume(log.device).walk(log, places, {.on_entry = link});
+      if (is_chain && last == notice.last) missed.push_back(notice);
+    }
+  }
+  return missed;
 }
 
 /// Whether the device could take as much again as it has, once it is rid of what it has `delivered`.
@@ -117,18 +136,19 @@ std::vector<Row> LiveSource::read(const KeyRange& range, std::vector<Bytes>& /*d
 
 Freed LiveSource::free(const std::vector<LogSpan>& spans, const Archive& archive, bool unsent_too) {
   std::map<LogId, LogState> index;
-  archive::Places offered;
   scan_if_served(Table::index, [&](const LogId& log, const Row& row) {
     if (auto state = decode_log_state(row.value)) index[log] = std::move(*state);
   });
-  for (const auto& [log, state] : index) {
-    if (const RangeSet places = left_with_holders(state); !places.empty()) offered[log] = places;
-  }
+  for (const Acknowledgement& notice : missed_notices(index, archive))
+    acknowledge({.log = notice.log,
+                 .first = notice.first,
+                 .end = notice.end,
+                 .collector = collector_.device,
+                 .last = notice.last});
   if (!has_a_gateway(*archive.roster())) index.clear();
   archive::Places taken;
   for (const LogSpan& span : spans) taken[span.log].add({span.first, span.end});
-  for (const auto& [log, places] : taken) offered[log] = offered[log] | places;
-  const archive::Places proven = archive::proven_among(archive.upkeep(), offered);
+  const archive::Places proven = archive::proven_among(archive.upkeep(), taken);
   std::map<LogId, RangeSet> delivered;
   for (const auto& [log, state] : index)
     delivered[log] = (state.archived() - state.urgent) | state.collected | state.erased;
