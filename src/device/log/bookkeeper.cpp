@@ -15,7 +15,9 @@ Bookkeeper::Bookkeeper(Context& shared, net::Net& carrier, CopyLimits limits)
              .on_died_or_revived = [this] { watch.tell_all(); }}) {}
 
 void Bookkeeper::on_loaded() {
+  network.surroundings.recall(store.strays());
   keys.open();
+  finder.open();
   issuer.on_loaded();
   store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
   near.wake();
@@ -27,6 +29,7 @@ void Bookkeeper::on_loaded() {
 void Bookkeeper::on_disk(DiskResult& result) {
   if (store.note_losses(result)) {
     keys.check();
+    finder.note_loss();
     scrubber.hurry();
   }
   if (context.disk.has_stalled(context.now, kRecentEpoch)) pruner.on_stall();
@@ -64,10 +67,7 @@ void Bookkeeper::on_round(const net::Advert& advert, Nanos date) {
   watch.on_round(advert);
 }
 
-void Bookkeeper::on_opening() {
-  far_places.forget();
-  mover.on_opening();
-}
+void Bookkeeper::on_opening() { mover.on_opening(); }
 
 void Bookkeeper::on_shrunk(DeviceId neighbour) {
   watch.on_shrunk(neighbour);
@@ -88,7 +88,7 @@ void Bookkeeper::run_copies() {
   near.run();
   restorer.run();
   watch.run();
-  far_places.run();
+  if (store.loaded()) store.set_strays(network.surroundings.strays());
   clearance.run();
   archive_watch.run();
   ledger.run();

@@ -119,7 +119,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .second_key = event.second_key,
                    .data = event.data,
                    .urgent = event.urgent,
-                   .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr},
+                   .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr,
+                   .at_call = !event.at || event.at_call},
                   now);
   }
 }
@@ -143,6 +144,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
   const Counter now = platform_.now();
   std::optional<MineReport> report = device_.mine_report(now);
   note_awake(now);
+  if (report) spot_checks_.apply(*report);
   // Its own deafness says nothing of the devices, so it is as if it had just started.
   if (report && resumed_ && now - *resumed_ < std::min(report->listening_for, kSilentAfter)) {
     report->listening_for = now - *resumed_;
