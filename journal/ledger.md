@@ -19,7 +19,7 @@ as most devices never hear the second gateway that has their entries.
 | Adverts list the gateways that are out of touch | a sealed district has more than one frame holds | not built |
 | A gateway changes its edition when it loses touch with another | one inventory for each device, for each loss of a cable | chosen |
 
-So a round with the same edition vouches for the whole cable, as of 12 s before it began.
+So a round with the same edition vouches for the whole cable. That is second-hand, so it counts as 27 s old: good for reports, and never for a client or an erase.
 
 ## Three states, not two
 
@@ -40,6 +40,15 @@ Striking out replaced a list of doubted archives that each user had to remember 
 - Dating a round by its arrival. Relays hold a far gateway's round back until nearer ones are lost, so a dead gateway's round came 11 s after its death.
   The seeded test of drawn losses found that. Rounds are dated by their numbers; a device with a wrong date only asks more often.
 - Letting a silent archive run out its 96 s. A failed archive behind a fall was then reported later than before. Silence to an answered inventory now ends the word at once.
+- Letting a gateway's own round renew its word whatever the edition. Reviews are rationed, so one that restarted five times and then had an empty archive still vouched,
+  and a late holder erased the last copy. A new edition now ages the word until the archive says it again.
+- Dating saved words from the start. A restart then made a stamp clear again whose archives were known to be gone. They have lapsed instead. So that each change of a battery
+  does not make the mine unhealthy, the first report to a gateway after a silence still takes the old words; `status` and `get` do not.
+- Asking about lapsed words on crowded air. It is crowding that loses the rounds.
+- Striking out an archive owes a whole history afar, and a new stamp waited minutes behind it. The last two minutes' entries go first.
+- Passing a collector's word on only during its visit left a holder that missed it full for good. `collect --free` now signs each such notice again, if its archive still has that very chain.
+
+An independent tester (a model) found the first two and the last two of those five on real daemons.
 
 ## Mended with it
 
@@ -51,5 +60,14 @@ Striking out replaced a list of doubted archives that each user had to remember 
 | A busy device lost its copies after 42 to 76 hours of a cut | The limit at which archived copies are erased is apart from the one at which copies are refused. Alarms have the last 32nd | `a_long_cut_fills_the_loan.py`, `Space.AHolderThatIsFullStillTakesAnAlarm` |
 | One copy just after a heal (R428) | A client in a hurry has the device hail its neighbours, and wait 16 hops. Where that is over a beacon period, it listens for the beacons as any other does | `NearDebt.AStampJustAfterACutHeals*` |
 
-Offering the entry itself to the last holders would do for a hail, but the radio has forgotten them by then. Among sleepers, a client that asks one stamp
+Offering the entry itself to the last holders would do for a hail, but the radio has forgotten them by then. A client that asks one stamp after another of a daemon with fewer than two neighbours
+falls from 400 or more a second to 25. Among sleepers, a client that asks one stamp
 after another of a device with fewer than two neighbours now gets about one a second. Requests that are made together still share an entry.
+
+## Still open
+
+- **Index rows still grow on fixed devices.** A vehicle now forgets who holds what two archives have, and its holders drop their duty. But an issuer needs to know which neighbour has each entry,
+  to make lost copies again, and each change of holder adds a range. Writing the row more seldom would lose more of it in a power cut. The cure is to page the row, which changes a format.
+- **Far holders are asked as often as before,** so on a battery `status` can count one that has lost its disk for two to 15 minutes. `get` needs a fresh proof.
+- **A saved trial of the sweep** (seed 9100566) had two stamps late by 2 s behind lossy links. It has none since relays stopped refusing records, with or without believing a refusal.
+  On five other seeds that mine had none before either, so the cause was not isolated. Its allowance is gone.

@@ -65,6 +65,25 @@ TEST(OldWord, OfAGatewayThatIsOnlyHeardOfByCableLastsWhileTheCableDoes) {
   EXPECT_EQ(mesh.report(3).exposed, 1U);
 }
 
+TEST(FarDebt, OfAWholeHistoryHoldsUpNoNewStamp) {
+  for (const Nanos age : {Nanos{0}, 5 * kClearWithin}) {
+    LogMesh mesh(26, 1, {0, 1}, 3);
+    mesh.survey();
+    mesh.run(kClearWithin);
+    mesh.stamp_many(3, 600);
+    mesh.run(10 * kSecond + age);
+    // So slow that the history takes minutes.
+    for (LogMesh::Node& node : mesh.nodes) node.air.byte_time = 100 * kMicrosecond;
+    mesh.nodes[1].log->set_archive_faulty(true);
+    mesh.nodes[1].log->set_cable(false, mesh.nodes[1].now());
+    for (int left = 60; left > 0 && mesh.report(3).exposed == 0; --left) mesh.run(kSecond);
+    const StampResult issued = mesh.await(mesh.stamp(3));
+    mesh.run(kClearWithin / 2);
+    ASSERT_GT(mesh.report(3).exposed, 100U);
+    EXPECT_GE(mesh.holders_of(issued).back(), kDevicesInAFall) << age;
+  }
+}
+
 TEST(OldWord, OfTheArchivesErasesNothingAfterAPause) {
   for (const bool pauses : {false, true}) {
     LogMesh mesh(5, 1, {3, 4});

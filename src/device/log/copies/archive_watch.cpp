@@ -68,7 +68,8 @@ void ArchiveWatch::review_lapsed() {
   for (const auto& [log, state] : store_.logs()) {
     if (context_.now < rationed_until_ && log.boot != context_.boot()) continue;
     const Duty duty = ledger_.duty_to(log);
-    if (duty == Duty::holder || (duty == Duty::heir && state.entrusted.empty()) || !ledger_.has_lapsed(log))
+    if (duty == Duty::holder || (duty == Duty::heir && state.entrusted.empty()) ||
+        !ledger_.needs_inventory(log))
       continue;
     if (Watched& watched = watched_[log]; watched.survey == Watched::Survey::done) review(log);
     look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));

@@ -9,8 +9,11 @@
 namespace meshtime {
 namespace {
 
-/// A gateway changes its edition this long after another on its cable was last heard.
-constexpr Nanos kCableLag = net::CablePeers::kFreshFor + net::CablePeers::kPeriod;
+/// A word of this age is too old for a client, or to erase on. So is one gateway's for another, as it may
+/// lie.
+constexpr Nanos kSecondHand = Ledger::kArchiveWordIsFresh + 2 * kSecond;
+static_assert(kSecondHand > net::CablePeers::kFreshFor + net::CablePeers::kPeriod,
+              "a lost peer shows by then");
 constexpr Nanos kLookEvery = 3 * kSecond;
 /// About how long the radio still lists a neighbour that has fallen silent.
 constexpr Nanos kListedFor = 12 * kSecond;
@@ -39,11 +42,12 @@ bool Ledger::note_round(const net::Advert& advert, Nanos date) {
   const Gateway last = std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began, advert.edition});
   const auto renewed = [&](const Copy& copy) {
     if (!is_archive(copy) || (failed && is_its(copy))) return kLongAgo;
-    if (copy.edition == advert.edition) return std::max(copy.said, began - (is_its(copy) ? 0 : kCableLag));
+    if (copy.edition == advert.edition && (is_its(copy) || copy.said != kLongAgo))
+      return std::max(copy.said, began - (is_its(copy) ? 0 : kSecondHand));
     // It is no longer fresh, and lapses unless the archive says it again.
     const bool is_overtaken = last.edition && last.edition != advert.edition && copy.said < began &&
                               (is_its(copy) || copy.edition == last.edition);
-    return is_overtaken ? std::min(copy.said, context_.now - kArchiveWordIsFresh - 2 * kSecond) : copy.said;
+    return is_overtaken ? std::min(copy.said, context_.now - kSecondHand) : copy.said;
   };
   for (const auto& [log, state] : store_.logs()) {
     store_.date_copies(log, renewed);
@@ -56,9 +60,14 @@ bool Ledger::has_lapsed(const Copy& copy, const LogState& state) const {
   return is_archive(copy) && copy.said < context_.now - kWordLasts && !(copy.held & state.stored).empty();
 }
 
-bool Ledger::has_lapsed(const LogId& log) const {
+bool Ledger::needs_inventory(const LogId& log) const {
   const LogState& state = store_.state(log);
-  return std::ranges::any_of(state.copies, [&](const Copy& copy) { return has_lapsed(copy, state); });
+  return std::ranges::any_of(state.copies, [&](const Copy& copy) {
+    const auto gateway = is_archive(copy) ? gateways_.find(gateway_of(copy)) : gateways_.end();
+    const bool is_missed = gateway != gateways_.end() && gateway->second.heard != kLongAgo &&
+                           gateway->second.heard < context_.now - kWordLasts;
+    return has_lapsed(copy, state) || (is_missed && !(copy.held & state.stored).empty());
+  });
 }
 
 void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
@@ -67,9 +76,10 @@ void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
   };
   strike_out(log, [&](const Copy& copy) { return is_silent(copy) && has_lapsed(copy, store_.state(log)); });
   store_.date_copies(log, [&](const Copy& copy) {
-    return is_silent(copy) && context_.now - gateways_[gateway_of(copy)].heard > net::Routes::kOverdueAfter
-               ? kLongAgo
-               : copy.said;
+    if (!is_archive(copy)) return copy.said;
+    Uptime& heard = gateways_[gateway_of(copy)].heard;
+    if (heard < context_.now - kWordLasts) heard = kLongAgo;  // It has been asked after.
+    return is_silent(copy) && context_.now - heard > net::Routes::kOverdueAfter ? kLongAgo : copy.said;
   });
 }
 

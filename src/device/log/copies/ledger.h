@@ -14,7 +14,7 @@ namespace meshtime {
 /// refuted, which makes their entries owed again. Every conclusion is drawn afresh by `assess`.
 class Ledger {
  public:
-  /// An archive's word outlasts one lost round of a gateway's, and not two.
+  /// An archive's word outlasts one lost round of its gateway's, and not two.
   static constexpr Nanos kWordLasts = 2 * kHealthPeriod + 16 * kSecond;
   /// A client is told that a stamp is clear only on words as fresh as these.
   static constexpr Nanos kArchiveWordIsFresh = 25 * kSecond;
@@ -76,8 +76,9 @@ class Ledger {
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
   /// The first entry of a log of this start that is no older.
   [[nodiscard]] Seq first_since(const LogId& log, Uptime then) const;
-  /// Whether an entry on this disk rests on an archive's word that has lapsed.
-  [[nodiscard]] bool has_lapsed(const LogId& log) const;
+  /// Whether an entry on this disk rests on an archive whose word has lapsed, or whose own rounds have
+  /// stopped.
+  [[nodiscard]] bool needs_inventory(const LogId& log) const;
 
   /// What a client is told. Absent if this device cannot tell: a word is not fresh, or is only one gateway's.
   [[nodiscard]] std::optional<bool> is_clear(const Place& place) const;

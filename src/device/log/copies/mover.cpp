@@ -246,7 +246,8 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
     if (!is_current(log) || places.empty()) return places;
     // An archive that is struck out leaves a whole history to be copied, which must not hold up new entries.
     const RangeSet recent = places - RangeSet(0, ledger_.first_since(log, context_.now - 2 * kClearWithin));
-    return recent.empty() || rule.priority < Priority::bulk ? places : recent;
+    if (rule.priority < Priority::bulk || recent.empty()) return places;
+    return first_in_line(recent, store_.state(log).end);
   }
   // No answer of an archive's could make this start's exposed entries less pressing.
   const Deadline from =
