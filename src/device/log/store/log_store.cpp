@@ -750,8 +750,12 @@ void LogStore::note_collected(const Acknowledgement& acknowledgement, const Rang
     changed.lost = changed.lost - places;
     changed.withdrawn = changed.withdrawn - places;
     if (acknowledgement.log.device != context_.self()) return;
+    // A holder frees only what a notice's last entry links to, and may lack that of a later one.
+    const RangeSet held =
+        held_once(changed.copies, Copy::Kind::near) | held_once(changed.copies, Copy::Kind::far);
     std::erase_if(changed.notices, [&](const Acknowledgement& old) {
-      return acknowledgement.first <= old.first && old.end <= acknowledgement.end;
+      return acknowledgement.first <= old.first && old.end <= acknowledgement.end &&
+             (old.end == acknowledgement.end || !held.contains(old.end - 1));
     });
     if (changed.notices.size() == kMaxNotices) changed.notices.erase(changed.notices.begin());
     changed.notices.push_back(acknowledgement);
