@@ -86,7 +86,13 @@ std::optional<std::pair<Uptime, bool>> TunnelMap::learned(DeviceId device) const
 }
 
 Path TunnelMap::surveyed_links(DeviceId device) const {
-  return device < context_.roster().size() ? context_.roster().links(device) : Path();
+  const Roster& roster = context_.roster();
+  if (device >= roster.size()) return {};
+  if (std::exchange(rooms_roster_, roster.head()) != roster.head()) rooms_.clear();
+  if (const auto known = rooms_.find(device); known != rooms_.end()) return known->second;
+  Path links = roster.links(device);
+  if (links.size() > kRoomful && rooms_.size() < kMaxLinks * 2) rooms_.emplace(device, links);
+  return links;
 }
 
 // A link needs the word of both its ends, unless nothing is known of one.

@@ -99,6 +99,9 @@ class TunnelMap {
   std::uint64_t edition_ = 0;
   mutable std::map<DeviceId, Node> nodes_;   ///< What has been worked out,
   mutable std::uint64_t nodes_edition_ = 0;  ///< and from which edition.
+  /// The surveyed links of devices in rooms. Reading them from the roster costs the square of their number.
+  mutable std::map<DeviceId, Path> rooms_;
+  mutable Digest rooms_roster_{};
 };
 
 }  // namespace meshtime::net

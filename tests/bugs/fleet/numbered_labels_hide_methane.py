@@ -14,7 +14,8 @@ from rig import SOURCE, Mine, require
 sys.path.insert(0, str(SOURCE / "tests/page"))
 from browser import Browser  # noqa: E402
 
-IS_IN_VIEW = """const bar = document.querySelector('#pinned'), texts = document.createTreeWalker(bar, NodeFilter.SHOW_TEXT);
+IS_IN_VIEW = """const bar = document.querySelector('#pinned');
+const texts = document.createTreeWalker(bar, NodeFilter.SHOW_TEXT);
 while (texts.nextNode()) {
   const at = texts.currentNode.data.indexOf(arguments[0]), range = new Range();
   if (at < 0) continue;
@@ -29,7 +30,8 @@ def case(folder: Path) -> None:
     mine = Mine(folder, 5, reach=4, gateways=[0])
     mine.settings[0]["http"] = {"listen": "127.0.0.1:7625"}
     mine.settle()
-    for number, label in enumerate(["methane", *(f"tremor {1000 + each} on the north geophones" for each in range(80))]):
+    tremors = [f"tremor {1000 + each} on the north geophones" for each in range(80)]
+    for number, label in enumerate(["methane", *tremors]):
         assert mine.client(1 + number % 4).stamp(meshtime.Event.of(b"4.5", label=label, carry=True, urgent=True)).urgent
         time.sleep(0.25)
     with contextlib.closing(Browser()) as page:
