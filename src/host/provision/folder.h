@@ -14,6 +14,8 @@ inline constexpr const char* kRosterFile = "roster";
 /// A daemon's second copy, from which it starts if the first is damaged.
 inline constexpr const char* kRosterCopyFile = "roster.copy";
 inline constexpr const char* kRosterLockFile = "roster.lock";
+/// Empty. It is there from the making of `key` until the first start.
+inline constexpr const char* kUnstartedFile = "unstarted";
 /// The public key of the mine that `meshtime join` named.
 inline constexpr const char* kAuthorityFile = "authority";
 
@@ -27,8 +29,16 @@ void save_roster(const std::filesystem::path& file, const Roster& roster);
 /// A device's roster, or its copy if that is damaged.
 RosterPtr roster_or_its_copy(const std::filesystem::path& folder, const Scheme& scheme = ed25519());
 
-void pin_authority(const std::filesystem::path& folder, const PublicKey& authority);
+/// Gives a folder the key of a device that has never run, and marks it so.
+void write_first_key(const std::filesystem::path& folder, const KeyPair& key);
+/// Removes that mark. True only if it was there, and is gone for good.
+bool take_unstarted_mark(const std::filesystem::path& folder);
+
+void pin_authority(const std::filesystem::path& folder, const PublicKey& authority,
+                   const std::optional<PublicKey>& signer = {});
 std::optional<PublicKey> pinned_authority(const std::filesystem::path& folder);
+/// The authority's successor, if one was pinned with it.
+std::optional<PublicKey> pinned_signer(const std::filesystem::path& folder);
 /// True from `meshtime join` until the folder has a roster.
 bool awaits_roster(const std::filesystem::path& folder);
 

@@ -93,6 +93,10 @@ Uptime Ledger::birth_of(const LogId& log, Seq seq) const {
   return duty_to(log) == Duty::heir ? absent_.at(log.device).since : started_ - kClearWithin;
 }
 
+Seq Ledger::first_since(const LogId& log, Uptime then) const {
+  return births_[static_cast<std::size_t>(log.stream)].first_since(then);
+}
+
 Duty Ledger::duty_to(const LogId& log) const {
   if (log.device == context_.self()) return Duty::issuer;
   const auto found = absent_.find(log.device);

@@ -74,6 +74,8 @@ class Ledger {
   [[nodiscard]] Exposure exposure_to_report() const;
   /// Nothing says how old an entry of another start is, so it is taken to be overdue.
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
+  /// The first entry of a log of this start that is no older.
+  [[nodiscard]] Seq first_since(const LogId& log, Uptime then) const;
   /// Whether an entry on this disk rests on an archive's word that has lapsed.
   [[nodiscard]] bool has_lapsed(const LogId& log) const;
 
