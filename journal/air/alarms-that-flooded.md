@@ -8,7 +8,7 @@ An alarm with no answer after a few seconds [calls for a gateway](../records/a-l
 
 ## What was tried
 
-The mine is a dense level of 49 devices on four channels, with 14 stamps a second and then a blast. Each cell has two seeds. The first four rows are of one build, and the rest of a later one, so compare within each.
+The mine is a dense level of about 50 devices on four channels, with 14 stamps a second and then a blast. Each cell has two seeds. The first four rows are of one build, and the rest of a later one, so compare within each.
 
 | a call is left out | unissued | p90 of an alarm, s |
 | --- | --- | --- |

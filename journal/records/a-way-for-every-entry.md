@@ -2,7 +2,7 @@
 
 One function gives every exposed entry a way to one of the mine's furthest ends, so none is left unsent.
 
-**Status:** Partly replaced: the survey now picks [the ends](the-poles-of-a-mine.md).
+**Status:** Partly replaced: [a map](one-map-of-the-tunnels.md) now picks the ends.
 
 ## The problem
 

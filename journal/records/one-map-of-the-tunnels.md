@@ -25,7 +25,7 @@ A route costs its hops, plus a part of a hop for each link that a device on it h
 | relays report their neighbours' lists unsigned | Not built. A fifth of the bytes, but one liar could lengthen a tunnel at will |
 | **relays find the first way, and signed lists are fetched afterwards** | Built. A plain tunnel takes about eight answers of 800 bytes |
 
-In `unsurveyed_loop_gets_clear.toml` no stamp is late now, on seven seeds. It is not free: with `buried-gateway.toml` unsurveyed, and lists fetched as fast as they came, the median current over its 270 s was 2.09 and 2.02 mA, against 1.66 and 1.60, and 18 and 12 stamps were late, against 5 and 0. A battery now waits 4 s between fetches. At 15 s, proofs came too late for `Falls`.
+In `unsurveyed_loop_gets_clear.toml` no stamp is late now, on six seeds. It is not free: with `buried-gateway.toml` unsurveyed, and lists fetched as fast as they came, the median current over its 270 s was 2.09 and 2.02 mA, against 1.66 and 1.60, and 18 and 12 stamps were late, against 5 and 0. A battery now waits 4 s between fetches. At 15 s, proofs came too late for `Falls`.
 
 A link needs the word of both ends, or one liar could put the whole mine within a fall. A list names its lost neighbours too, and a device keeps their last lists. Otherwise a ring that a fall has broken would look like a long tunnel.
 

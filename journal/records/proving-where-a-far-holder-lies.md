@@ -2,6 +2,8 @@
 
 A far copy counts only by the survey, or by two walks that prove a plain tunnel.
 
+**Status:** Replaced by [one map of the tunnels](one-map-of-the-tunnels.md), but for the doubt of a survey.
+
 ## The problem
 
 A way that relays find is 20 devices long, but round a loop its end can lie 3 devices from its start. Only a survey showed the difference. So with none, even a straight tunnel of 28 daemons never

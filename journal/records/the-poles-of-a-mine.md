@@ -2,6 +2,8 @@
 
 The issuer picks two holders a fall apart from the survey, which took a short loop from up to 243 late stamps to none.
 
+**Status:** Partly replaced: [one map](one-map-of-the-tunnels.md) now chooses every far holder.
+
 ## The problem
 
 Relays found a far copy's way by themselves, and reckoned its length from lists of neighbours. That failed in both directions.
