@@ -77,7 +77,11 @@ const Topology::Walk& Topology::known_fall_around(DeviceId device) const {
 Apart Topology::apart(DeviceId one, DeviceId other) const {
   if (!map_.places(one)) return Apart::unknown;
   const Walk& fall = known_fall_around(one);
-  if (fall.find(other) != nullptr) return Apart::no;
+  if (const Stop* stop = fall.find(other)) {
+    // At the edge of a map that is half drawn, devices seem nearer than they are, and tunnels seem to branch.
+    const bool is_plainly_near = map_.places(other) && stop->distance + kHop < kDevicesInAFall;
+    return lists_of(fall).are_known || is_plainly_near ? Apart::no : Apart::unknown;
+  }
   if (fall.is_cut_short() || !map_.places(other)) return Apart::unknown;
   return lists_of(fall).whole_at >= lists_count_from() ? Apart::surely : Apart::probably;
 }
