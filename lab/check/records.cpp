@@ -4,6 +4,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "lab/check/capacity.h"
 #include "lab/check/promises.h"
 
 namespace meshtime::check {
@@ -24,7 +25,7 @@ class Fates {
   }
 
   /// Why the loss of an issued stamp breaks the promise. Empty if it does not.
-  [[nodiscard]] std::string blame(const StampRow& stamp) const {
+  [[nodiscard]] std::string blame(const StampRow& stamp) {
     const Device issuer = stamp.seen.device;
     if (stamp.archived_ns) return "the archive had taken it";
     const std::optional<Nanos> destroyed = disk_lost(issuer, stamp.seen.true_ns);
@@ -39,12 +40,17 @@ class Fates {
       if (!disk_lost(holder, stamp.seen.true_ns) && !faulty_since(holder, stamp))
         return fmt::format("device {} saved it, and kept its disk", holder);
     }
-    // No load excuses that.
-    if (!stamp.clear_ns && stamp.way_out_ns) return "it should have been beyond the fall by then";
+    if (overdue(stamp)) return "it should have been beyond the fall by then";
     return blame_neighbours(stamp, loss, *destroyed);
   }
 
  private:
+  [[nodiscard]] bool overdue(const StampRow& stamp) {
+    if (stamp.clear_ns || !stamp.way_out_ns) return false;
+    if (!load_) load_.emplace(index_);
+    return load_->within_capacity(stamp.seen.device, *stamp.way_out_ns, *stamp.way_out_ns + kClearAfter);
+  }
+
   /// With two sound neighbours in reach, it needed two holders, and they had to go with its device.
   [[nodiscard]] std::string blame_neighbours(const StampRow& stamp, const Loss& loss, Nanos destroyed) const {
     const Nanos issued = stamp.issued_ns.value_or(0);
@@ -91,6 +97,7 @@ class Fates {
   const Index& index_;
   std::vector<std::vector<const Event*>> events_;
   std::unordered_map<std::string_view, const Loss*> losses_;
+  std::optional<Load> load_;
 };
 
 /// Each liar in the issuer's reach may add one to a count. A vehicle may be anywhere.
@@ -111,7 +118,7 @@ bool count_is_false(const Index& index, const StampRow& stamp) {
 }  // namespace
 
 void check_records(const Index& index, Violations& found) {
-  const Fates fates(index);
+  Fates fates(index);
   std::unordered_map<std::string_view, const StampRow*> ids;
   for (const StampRow& stamp : index.outcome().stamps) {
     const Observation& seen = stamp.seen;

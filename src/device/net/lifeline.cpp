@@ -38,8 +38,7 @@ void Lifeline::send_answer(std::optional<DeviceId> to, const Route& route) {
   (void)context_.air.send({MessageKind::uplink, Priority::alarms, to, std::move(body)});
 }
 
-void Lifeline::call(bool seems_open) {
-  if (seems_open && forwarder_.is_slow_for_alarms()) return;
+void Lifeline::call() {
   // A new call could gain on the last, and be taken for that one.
   call_at_ = context_.now < next_call_ ? context_.now : std::max(context_.now, next_call_ + kCallsApart / 8);
 }

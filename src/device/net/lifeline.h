@@ -1,7 +1,8 @@
 // Finds a gateway for an alarm in seconds, when the nearer ones have just been lost.
 #pragma once
 
-#include "device/net/forwarder.h"
+#include "device/net/routes.h"
+#include "device/net/surroundings.h"
 
 namespace meshtime::net {
 
@@ -19,17 +20,15 @@ class Lifeline {
   /// What a call wants of its receiver.
   enum class Wish : std::uint8_t { listen, relay, answer };
 
-  Lifeline(Context& context, Routes& routes, const Surroundings& surroundings, const Forwarder& forwarder,
+  Lifeline(Context& context, Routes& routes, const Surroundings& surroundings,
            std::function<bool()> is_archiving)
       : context_(context),
         routes_(routes),
         surroundings_(surroundings),
-        forwarder_(forwarder),
         is_archiving_(std::move(is_archiving)) {}
 
-  /// An alarm of this device's has had no answer. On slow air that is no sign of a lost gateway, and a call would
-  /// only make all later. So none is made there while the way `seems_open`.
-  void call(bool seems_open);
+  /// An alarm of this device's has had no answer.
+  void call();
   void on_call(DeviceId from, Wish wish);
   /// This gateway's archive has refused an alarm, so for a while calls pass it by.
   void stand_aside() { aside_until_ = context_.now + kNeededFor; }
@@ -57,7 +56,6 @@ class Lifeline {
   Context& context_;
   Routes& routes_;
   const Surroundings& surroundings_;
-  const Forwarder& forwarder_;
   std::function<bool()> is_archiving_;
   Deadline call_at_;  ///< Of its own.
   Uptime next_call_ = context_.now - kNeededFor;

@@ -51,8 +51,8 @@ class Net {
  public:
   Surroundings surroundings{context_};
   Routes routes{context_};
+  Lifeline lifeline{context_, routes, surroundings, [this] { return gateway && gateway->peers.archiving; }};
   Forwarder forwarder{context_, routes, surroundings, [this](Packet packet) { deliver(std::move(packet)); }};
-  Lifeline lifeline{context_, routes, surroundings, forwarder, [this] { return gateway && gateway->peers.archiving; }};
   HealthWave wave{context_, routes, forwarder};
   QuestionRelay questions{context_, routes, [this](bool in_detail) { return checkup(in_detail); }};
   std::optional<Gateway> gateway;
