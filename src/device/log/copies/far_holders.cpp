@@ -151,7 +151,7 @@ void FarHolders::fetch_lists() {
 
 // A proof can wait, and all around may want theirs at once.
 void FarHolders::run() {
-  if (context_.now < look_at_ || !fetch_at_.due(context_.now) || moves()) return;
+  if (context_.now < look_at_ || !fetch_at_.due(context_.now)) return;
   const auto awaits_proof = [](const auto& log) {
     const LogState& state = log.second;
     const RangeSet afar = held_once(state.copies, Copy::Kind::far);

@@ -137,6 +137,7 @@ void Mover::consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& age
 void Mover::run() {
   far_.run();
   if (topology_.take_change()) {
+    on_roster();
     for (const auto& [log, state] : store_.logs()) {
       if (std::ranges::count(state.copies, Copy::Kind::far, &Copy::kind) > 0) wake(log);
     }

@@ -281,6 +281,10 @@ std::vector<std::pair<DeviceId, RangeSet>> Topology::sides(const LogState& state
           !surroundings_.are_opposite(hop, copy.way[0]))
         gone = gone | copy.held;
     }
+    // Round a loop both may lead to one holder, whose copy names only the last.
+    for (const auto& [first_hop, end] : ends_) {
+      if (!surroundings_.are_opposite(hop, first_hop)) gone = gone | held_afar_by(state, end);
+    }
   }
   return sides;
 }
@@ -465,7 +469,11 @@ void Topology::note_end(const net::Heading& heading, DeviceId end, std::size_t s
     lane_ = 0;
     if (heading.follows_a_route()) avoided_.reset();
   }
-  if (!heading.follows_a_route()) return;
+  if (!heading.follows_a_route()) {
+    std::erase(ends_, std::pair(path.front(), end));
+    if (ends_.size() == kMaxObstacles) ends_.erase(ends_.begin());
+    return void(ends_.emplace_back(path.front(), end));
+  }
   const auto passed = std::ranges::find(path, end) + 1;
   const auto is_passed = [&](const Gap& gap) {
     return std::find(path.begin(), passed, gap.beyond[0]) != passed;

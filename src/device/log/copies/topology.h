@@ -34,7 +34,7 @@ class Topology {
   /// The same for the holders that are listed, whoever asks.
   [[nodiscard]] RangeSet spread_among_holders(const LogState& state, Apart least,
                                               const std::function<bool(const Copy&)>& counts = {}) const;
-  /// The places that a vehicle sent far by the relays' reckoning, and that the survey puts within one fall.
+  /// The places that a vehicle sent far by the relays' reckoning, and that the map puts within one fall.
   [[nodiscard]] RangeSet refuted(const LogState& state) const;
 
   /// Whether the map or the neighbours have changed since the last call, so that places may be owed again.
@@ -140,6 +140,7 @@ class Topology {
   mutable std::map<DeviceId, Uptime> shunned_;
   mutable std::optional<Reach> reach_;
   mutable std::vector<Fall> falls_;
+  std::vector<std::pair<DeviceId, DeviceId>> ends_;  ///< Of the ways that relays have lately found, by first hop.
   std::optional<DeviceId> avoided_;  ///< The first step of the last way that failed or ended short.
   std::uint64_t seen_ = 0;           ///< A digest of what `take_change` last saw.
   int failures_ = 0;                 ///< In a row.
