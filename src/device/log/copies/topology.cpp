@@ -145,8 +145,8 @@ RangeSet Topology::spread(const LogState& state, Apart least,
 RangeSet Topology::refuted(const LogState& state) const {
   RangeSet places;
   for (const Copy& copy : state.copies) {
-    if (moves() && is_far(copy) && copy.short_by == 0 && !copy.way.empty() &&
-        apart(copy.way[0], copy.device) == Apart::no)
+    if (moves() && is_far(copy) && copy.short_by == 0 && map_.places(copy.device) &&
+        lists_of(known_fall_around(copy.device)).are_known)
       places = places | (copy.held & state.far & state.stored);
   }
   return places.empty() ? places : places - spread_among_holders(state, Apart::probably);

@@ -140,7 +140,8 @@ class Topology {
   mutable std::map<DeviceId, Uptime> shunned_;
   mutable std::optional<Reach> reach_;
   mutable std::vector<Fall> falls_;
-  std::vector<std::pair<DeviceId, DeviceId>> ends_;  ///< Of the ways that relays have lately found, by first hop.
+  std::vector<std::pair<DeviceId, DeviceId>>
+      ends_;                         ///< Of the ways that relays have lately found, by first hop.
   std::optional<DeviceId> avoided_;  ///< The first step of the last way that failed or ended short.
   std::uint64_t seen_ = 0;           ///< A digest of what `take_change` last saw.
   int failures_ = 0;                 ///< In a row.
