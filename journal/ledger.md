@@ -1,7 +1,7 @@
 # One ledger of dated statements, and one assessment
 
 Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s,
-where it did for 100 s, ten minutes or six hours. Its stamps are copied again within about two minutes, where that took twelve. No stored format changed.
+where it did for 100 s, ten minutes or six hours. Its stamps are copied again within three minutes, where that took twelve. No stored format changed.
 
 ## The problem
 
@@ -27,7 +27,7 @@ So a round with the same edition vouches for the whole cable. That is second-han
 | --- | --- | --- |
 | recent | clear | no |
 | lapsed: 96 s old | exposed, and `clear` is null | no; the archives are asked |
-| refuted: its archive has failed, or is silent while others answer | exposed | yes, as the statement is struck out |
+| refuted: its archive has failed, or has been silent for 150 s while others answer | exposed | yes, as the statement is struck out |
 
 Sending on a mere lapse was rejected on paper. A fall cuts every device behind it off from its gateways, and each would copy its whole history, up to 256 MiB,
 while the accident's stamps wait, and fill the room that its neighbours need for the next 96 hours. For the same reason a lapse is not passed on to holders.
@@ -44,11 +44,13 @@ Striking out replaced a list of doubted archives that each user had to remember 
   and a late holder erased the last copy. A new edition now ages the word until the archive says it again.
 - Dating saved words from the start. A restart then made a stamp clear again whose archives were known to be gone. They have lapsed instead. So that each change of a battery
   does not make the mine unhealthy, the first report to a gateway after a silence still takes the old words; `status` and `get` do not.
+- Striking out a silent archive as soon as its word had lapsed. Where five gateways of six were destroyed, the history took the air of the stamps that no archive had yet:
+  74% of those were archived in 120 s, against 97% before. With 150 s of grace all are. The history is reported as exposed meanwhile.
 - Asking about lapsed words on crowded air. It is crowding that loses the rounds.
 - Striking out an archive owes a whole history afar, and a new stamp waited minutes behind it. The last two minutes' entries go first.
 - Passing a collector's word on only during its visit left a holder that missed it full for good. `collect --free` now signs each such notice again, if its archive still has that very chain.
 
-An independent tester (a model) found the first two and the last two of those five on real daemons.
+An independent tester (a model) found the restarts, the saved words, the waiting stamp and the full holder on real daemons.
 
 ## Mended with it
 

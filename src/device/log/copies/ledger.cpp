@@ -14,6 +14,9 @@ namespace {
 constexpr Nanos kSecondHand = Ledger::kArchiveWordIsFresh + 2 * kSecond;
 static_assert(kSecondHand > net::CablePeers::kFreshFor + net::CablePeers::kPeriod,
               "a lost peer shows by then");
+/// A silent archive is struck out this long after its last word. Until then the entries that no archive has
+/// ever had, which the same loss holds up, have the air.
+constexpr Nanos kStruckOutAfter = 5 * kClearWithin / 2;
 constexpr Nanos kLookEvery = 3 * kSecond;
 /// About how long the radio still lists a neighbour that has fallen silent.
 constexpr Nanos kListedFor = 12 * kSecond;
@@ -64,6 +67,7 @@ bool Ledger::needs_inventory(const LogId& log) const {
   const LogState& state = store_.state(log);
   return std::ranges::any_of(state.copies, [&](const Copy& copy) {
     const auto gateway = is_archive(copy) ? gateways_.find(gateway_of(copy)) : gateways_.end();
+    if (gateway != gateways_.end() && context_.now < gateway->second.spared_until) return false;
     const bool is_missed = gateway != gateways_.end() && gateway->second.heard != kLongAgo &&
                            gateway->second.heard < context_.now - kWordLasts;
     return has_lapsed(copy, state) || (is_missed && !(copy.held & state.stored).empty());
@@ -74,7 +78,15 @@ void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
   const auto is_silent = [&](const Copy& copy) {
     return is_archive(copy) && find_copy(answers, copy) == nullptr;
   };
-  strike_out(log, [&](const Copy& copy) { return is_silent(copy) && has_lapsed(copy, store_.state(log)); });
+  for (const Copy& copy : store_.state(log).copies) {
+    if (!is_silent(copy) || copy.said == kLongAgo) continue;
+    Uptime& until = gateways_[gateway_of(copy)].spared_until;
+    until = std::max(until, copy.said + kStruckOutAfter);
+  }
+  strike_out(log, [&](const Copy& copy) {
+    return is_silent(copy) && has_lapsed(copy, store_.state(log)) &&
+           context_.now >= gateways_[gateway_of(copy)].spared_until;
+  });
   store_.date_copies(log, [&](const Copy& copy) {
     if (!is_archive(copy)) return copy.said;
     Uptime& heard = gateways_[gateway_of(copy)].heard;

@@ -53,7 +53,7 @@ class Ledger {
   /// may hold a round back, so it is dated against this device's `date`.
   bool note_round(const net::Advert& advert, Nanos date);
   /// The archives in reach have been asked about a log, and these have answered. Any other is struck out if
-  /// its word has lapsed. Otherwise that lapses now, unless its rounds are heard.
+  /// its word is long past. Otherwise that lapses now, unless its rounds are heard.
   void note_inventory(const LogId& log, std::span<const Copy> answers);
   Audit& audit_of(DeviceId far_holder) { return audits_[far_holder]; }
   void end_audit(DeviceId far_holder) { audits_.erase(far_holder); }
@@ -92,6 +92,7 @@ class Ledger {
     Uptime heard = kLongAgo;  ///< Its last round, unless that told of a failure.
     std::optional<std::uint16_t> edition;
     bool is_struck_out = false;
+    Uptime spared_until;  ///< It has been silent, and is neither asked again nor struck out before this.
   };
   struct Absence {
     Uptime since;
