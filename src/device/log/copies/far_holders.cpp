@@ -90,11 +90,12 @@ bool FarHolders::note(const LogId& log, const net::Heading& heading, const State
   if (net::contains(watch_.distrusted(), said.signer) || kept != (sent & said.covers(log)) ||
       kept.empty() != sent.empty())
     return false;
-  const Copy end{
-      said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.way, said.short_by)};
+  Copy end{said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.way, said.short_by)};
   const LogState& before = store_.state(log);
   const RangeSet was_clear = topology_.spread(before, Apart::probably);
   const Copy* known = find_copy(before.copies, end);
+  // What a vehicle has sent there by the relays' reckoning has yet to be judged by the map.
+  if (moves() && known != nullptr && known->short_by == 0 && heading.follows_a_route()) end.short_by = 0;
   store_.note_copy(
       log, end.with(said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log))));
   std::erase_if(answered_, [&](const auto& one) { return context_.now - one.second > kAnswerLasts; });

@@ -101,6 +101,10 @@ bool Topology::may_pair(const Copy& copy, DeviceId far) const {
   return stop == nullptr || stop->distance >= kDevicesInAFall;
 }
 
+bool Topology::shows_all_around(DeviceId device) const {
+  return map_.places(device) && lists_of(known_fall_around(device)).are_known;
+}
+
 RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
                                         const std::function<bool(const Copy&)>& counts) const {
   const auto is_counted = [&](const Copy& copy) {
@@ -111,8 +115,9 @@ RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
     if (!is_far(far) || !is_counted(far)) continue;
     const Apart own = moves() ? Apart::unknown : apart(context_.self(), far.device);
     // Where the map does not say, the relays' reckoning must do.
-    if (own >= least || (own == Apart::unknown && least < Apart::surely && far.short_by == 0))
-      places = places | far.held;
+    const bool is_reckoned = least < Apart::surely && far.short_by == 0 &&
+                             (moves() ? !shows_all_around(far.device) : own == Apart::unknown);
+    if (own >= least || is_reckoned) places = places | far.held;
     for (const Copy& other : state.copies) {
       if (&other == &far || !is_counted(other)) continue;
       const RangeSet shared = (far.held & other.held) - places;
@@ -145,8 +150,7 @@ RangeSet Topology::spread(const LogState& state, Apart least,
 RangeSet Topology::refuted(const LogState& state) const {
   RangeSet places;
   for (const Copy& copy : state.copies) {
-    if (moves() && is_far(copy) && copy.short_by == 0 && map_.places(copy.device) &&
-        lists_of(known_fall_around(copy.device)).are_known)
+    if (moves() && is_far(copy) && copy.short_by == 0 && shows_all_around(copy.device))
       places = places | (copy.held & state.far & state.stored);
   }
   return places.empty() ? places : places - spread_among_holders(state, Apart::probably);

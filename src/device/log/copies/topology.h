@@ -102,6 +102,7 @@ class Topology {
   [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
   [[nodiscard]] bool hears(DeviceId device) const;
   [[nodiscard]] bool is_there(const Copy& copy, Apart least) const;
+  [[nodiscard]] bool shows_all_around(DeviceId device) const;
   [[nodiscard]] bool may_pair(const Copy& copy, DeviceId far) const;
   [[nodiscard]] const net::TunnelMap::Lists& lists_of(const Walk& walk) const;
   /// Lists that were learned before this prove nothing.
