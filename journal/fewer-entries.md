@@ -34,3 +34,25 @@ Seeds 1 and 2, with far holders chosen from the map.
 | no rest after a far copy's first two failures | 1,284; 1,689 | 7.5; 4.1 | 2.29; 2.34 |
 
 The first trigger holds up every battery in a mine with no gateway, and in any mine's first minute: at a crowded junction the p99 wait went from 1.7 to 5.0 s. The second needs a backlog, and ends with it.
+
+With one entry a second in place, two of those were tried again. Four far batches out gave 130 and 27 late, for 158 and 506. Lean late batches on top gave 29 and 300.
+The first looks worth having, but has not met one channel, liars or a large mine, so it is not in.
+
+## What is left, on seeds that nothing was tuned on
+
+These include the relays' changes and the map. Seeds are 31, 32 and 33, as far as they go.
+
+| mine | late in 0.6 | now | p99 wait, s, in 0.6; now | median mA in 0.6; now |
+| --- | --- | --- | --- | --- |
+| `aftershocks` | 7,090; 6,471 | 793; 593 | 4.8, 2.9; 2.0, 1.9 | 2.24, 2.10; 2.26, 2.06 |
+| `buried-gateway` | 221; 752 | 5; 0 | 2.0, 1.1; 2.2, 1.1 | 1.68, 1.60; 1.61, 1.49 |
+| `small-dense` | 2,176 | 2,111 | 2.3; 1.7 | 1.44; 1.66 |
+| `busy-road` | 1,117 | 1,152 | 15; 16 | 3.51; 3.46 |
+| a crowded junction (R252) | 481 | 524 | 2.6; 2.6 | 1.13; 1.10 |
+| a working vein (R170) | 0; 0; 2 | 4; 13; 0 | 1.0, 7.1, 1.7; 1.6, 3.5, 2.1 | 1.05 to 1.08; 1.00 to 1.06 |
+| one channel at its limit (R781) | 0; 0; 0 | 55; 44; 4 | 1.4, 1.2, 1.2; 1.6, 1.3, 1.1 | 1.55 to 1.57; 1.42 to 1.59 |
+| heavy loss | 0 | 4 | 1.5; 3.5 | 1.05; 1.11 |
+
+So an accident's lateness is mostly cured, and that of a full radio is not: dense levels, crowded roads and first minutes need fewer bytes or a better MAC.
+One channel may be worse. On seed 31 a believed refusal caused all 55, and on the other two it caused none; 0.6 has 60 and 28 on seeds 1 and 2.
+The group's p99 half-width in `aftershocks` was 206 and 213 µs, against 195 µs and no time at all.
