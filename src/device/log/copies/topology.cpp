@@ -77,7 +77,11 @@ const Topology::Walk& Topology::known_fall_around(DeviceId device) const {
 Apart Topology::apart(DeviceId one, DeviceId other) const {
   if (!map_.places(one)) return Apart::unknown;
   const Walk& fall = known_fall_around(one);
-  if (fall.find(other) != nullptr) return Apart::no;
+  if (const Stop* stop = fall.find(other)) {
+    // At the edge of a map that is half drawn, devices seem nearer than they are, and tunnels seem to branch.
+    const bool is_plainly_near = map_.places(other) && stop->distance + kHop < kDevicesInAFall;
+    return lists_of(fall).are_known || is_plainly_near ? Apart::no : Apart::unknown;
+  }
   if (fall.is_cut_short() || !map_.places(other)) return Apart::unknown;
   return lists_of(fall).whole_at >= lists_count_from() ? Apart::surely : Apart::probably;
 }
@@ -97,6 +101,10 @@ bool Topology::may_pair(const Copy& copy, DeviceId far) const {
   return stop == nullptr || stop->distance >= kDevicesInAFall;
 }
 
+bool Topology::shows_all_around(DeviceId device) const {
+  return map_.places(device) && lists_of(known_fall_around(device)).are_known;
+}
+
 RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
                                         const std::function<bool(const Copy&)>& counts) const {
   const auto is_counted = [&](const Copy& copy) {
@@ -107,8 +115,9 @@ RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
     if (!is_far(far) || !is_counted(far)) continue;
     const Apart own = moves() ? Apart::unknown : apart(context_.self(), far.device);
     // Where the map does not say, the relays' reckoning must do.
-    if (own >= least || (own == Apart::unknown && least < Apart::surely && far.short_by == 0))
-      places = places | far.held;
+    const bool is_reckoned = least < Apart::surely && far.short_by == 0 &&
+                             (moves() ? !shows_all_around(far.device) : own == Apart::unknown);
+    if (own >= least || is_reckoned) places = places | far.held;
     for (const Copy& other : state.copies) {
       if (&other == &far || !is_counted(other)) continue;
       const RangeSet shared = (far.held & other.held) - places;
@@ -141,8 +150,7 @@ RangeSet Topology::spread(const LogState& state, Apart least,
 RangeSet Topology::refuted(const LogState& state) const {
   RangeSet places;
   for (const Copy& copy : state.copies) {
-    if (moves() && is_far(copy) && copy.short_by == 0 && !copy.way.empty() &&
-        apart(copy.way[0], copy.device) == Apart::no)
+    if (moves() && is_far(copy) && copy.short_by == 0 && shows_all_around(copy.device))
       places = places | (copy.held & state.far & state.stored);
   }
   return places.empty() ? places : places - spread_among_holders(state, Apart::probably);
@@ -276,6 +284,10 @@ std::vector<std::pair<DeviceId, RangeSet>> Topology::sides(const LogState& state
       if (is_far(copy) && copy.way.size() > (moves() ? 1U : 0U) &&
           !surroundings_.are_opposite(hop, copy.way[0]))
         gone = gone | copy.held;
+    }
+    // Round a loop both may lead to one holder, whose copy names only the last.
+    for (const auto& [first_hop, end] : ends_) {
+      if (!surroundings_.are_opposite(hop, first_hop)) gone = gone | held_afar_by(state, end);
     }
   }
   return sides;
@@ -461,7 +473,11 @@ void Topology::note_end(const net::Heading& heading, DeviceId end, std::size_t s
     lane_ = 0;
     if (heading.follows_a_route()) avoided_.reset();
   }
-  if (!heading.follows_a_route()) return;
+  if (!heading.follows_a_route()) {
+    std::erase(ends_, std::pair(path.front(), end));
+    if (ends_.size() == kMaxObstacles) ends_.erase(ends_.begin());
+    return void(ends_.emplace_back(path.front(), end));
+  }
   const auto passed = std::ranges::find(path, end) + 1;
   const auto is_passed = [&](const Gap& gap) {
     return std::find(path.begin(), passed, gap.beyond[0]) != passed;

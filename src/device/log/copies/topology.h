@@ -34,7 +34,7 @@ class Topology {
   /// The same for the holders that are listed, whoever asks.
   [[nodiscard]] RangeSet spread_among_holders(const LogState& state, Apart least,
                                               const std::function<bool(const Copy&)>& counts = {}) const;
-  /// The places that a vehicle sent far by the relays' reckoning, and that the survey puts within one fall.
+  /// The places that a vehicle sent far by the relays' reckoning, and that the map puts within one fall.
   [[nodiscard]] RangeSet refuted(const LogState& state) const;
 
   /// Whether the map or the neighbours have changed since the last call, so that places may be owed again.
@@ -102,6 +102,7 @@ class Topology {
   [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
   [[nodiscard]] bool hears(DeviceId device) const;
   [[nodiscard]] bool is_there(const Copy& copy, Apart least) const;
+  [[nodiscard]] bool shows_all_around(DeviceId device) const;
   [[nodiscard]] bool may_pair(const Copy& copy, DeviceId far) const;
   [[nodiscard]] const net::TunnelMap::Lists& lists_of(const Walk& walk) const;
   /// Lists that were learned before this prove nothing.
@@ -140,6 +141,8 @@ class Topology {
   mutable std::map<DeviceId, Uptime> shunned_;
   mutable std::optional<Reach> reach_;
   mutable std::vector<Fall> falls_;
+  std::vector<std::pair<DeviceId, DeviceId>>
+      ends_;                         ///< Of the ways that relays have lately found, by first hop.
   std::optional<DeviceId> avoided_;  ///< The first step of the last way that failed or ended short.
   std::uint64_t seen_ = 0;           ///< A digest of what `take_change` last saw.
   int failures_ = 0;                 ///< In a row.
