@@ -194,6 +194,18 @@ TEST(Voter, VouchesOnlyForLeasesFromWhichTheGroupIsWithinReach) {
   EXPECT_GT(vouched, 100);
 }
 
+// It would vouch for 78 s if it allowed for its counter to be fast.
+TEST(Voter, ASlowCounterThatIsKnownToBeSoVouchesForLonger) {
+  Booth booth;
+  booth.own = {.ppb = -static_cast<Exact>(Ratings{}.offset_ppb)};
+  const TestGroup seen = leased(booth.group(1), 0);
+  booth.consider(seen);
+  const MeshTime seen_at{std::llround(seen.time(booth.now))};
+  booth.now += 200 * kSecond;
+  booth.grounds.truth = std::make_shared<const Bearing>(bearing_on_truth({}, booth.own, booth.now, 0, 0));
+  EXPECT_GT(booth.consider(booth.group(2)).earlier.joined_until.value() - seen_at, 84 * kSecond);
+}
+
 TEST(Voter, ALeaseWithAMarginTakesNothingFromWhatItVouchesFor) {
   Booth booth;
   booth.consider(leased(booth.group(1), 0));
