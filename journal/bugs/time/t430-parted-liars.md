@@ -38,6 +38,8 @@ Records hold the shortened lines, so neither verifier changes.
 | `district-heal`: tight answers; holdover | 62.3%; 29.7 s | 63.9%; 24.3 s |
 | `district-datum-lost`: tight answers; holdover | 82.4%; 0 s | 82.4%; 0.5 s |
 
+A sweep of 200 new seeds from 7300001 gave no wrong interval and no broken forecast. Three failed in their service: one with late copies, and two that fail in the same way without the rule.
+
 A liar beside a dead member can now end the parent's lease when the dead one's last word does. The hand-over is under way by then.
 
 ## What remains
