@@ -44,7 +44,7 @@ def _own_cells(event: Event, roster: Roster, zone: str, placed: Bounds | None) -
     answer = event.answer
     shown = shown_bounds(event)
     proven = bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
-                  and utc_is_known(shown.latest))
+                  and not event.stamp.may_be_a_retry and utc_is_known(shown.latest))
     if placed and shown:
         at = sum(placed) // 2
         proven = proven and reach(at, shown) // 2 <= reach(at, placed)
@@ -82,7 +82,7 @@ class Timeline:
     def __init__(self, events: list[Event], roster: Roster, zone: str, version: int,
                  journals: Iterable[Entry] = ()) -> None:
         """By the rules of that version of a bundle. Only in version 4 do its claims rest on the journals' trails."""
-        self._terms, with_trails = roster.terms, Pairs(roster, journals, every_link=version < 5)
+        self._terms, with_trails = roster.terms, Pairs(roster, journals, version)
         pairs = with_trails if version == 4 else Pairs(roster, ())
         self._events = in_order(events, with_trails)
         self._numbers = [number for number, event in enumerate(self._events, 1) if not event.doubt]

@@ -35,18 +35,21 @@ bool Ledger::note_round(const net::Advert& advert, Nanos date) {
   const auto is_its = [&](const Copy& copy) {
     return is_archive(copy) && gateway_of(copy) == advert.gateway;
   };
-  const bool was_struck_out =
-      std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began}).is_struck_out;
+  if (context_.now - std::exchange(round_at_, context_.now) > kWordLasts) heard_again_at_ = context_.now;
+  const Gateway last = std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began, advert.edition});
   const auto renewed = [&](const Copy& copy) {
-    if (is_its(copy)) return failed ? kLongAgo : std::max(copy.said, began);
-    return is_archive(copy) && copy.edition == advert.edition ? std::max(copy.said, began - kCableLag)
-                                                              : copy.said;
+    if (!is_archive(copy) || (failed && is_its(copy))) return kLongAgo;
+    if (copy.edition == advert.edition) return std::max(copy.said, began - (is_its(copy) ? 0 : kCableLag));
+    // It is no longer fresh, and lapses unless the archive says it again.
+    const bool is_overtaken = last.edition && last.edition != advert.edition && copy.said < began &&
+                              (is_its(copy) || copy.edition == last.edition);
+    return is_overtaken ? std::min(copy.said, context_.now - kArchiveWordIsFresh - 2 * kSecond) : copy.said;
   };
   for (const auto& [log, state] : store_.logs()) {
     store_.date_copies(log, renewed);
     if (failed) strike_out(log, is_its);
   }
-  return was_struck_out && !failed;
+  return last.is_struck_out && !failed;
 }
 
 bool Ledger::has_lapsed(const Copy& copy, const LogState& state) const {
@@ -60,11 +63,14 @@ bool Ledger::has_lapsed(const LogId& log) const {
 
 void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
   const auto is_silent = [&](const Copy& copy) {
-    return is_archive(copy) && find_copy(answers, copy) == nullptr &&
-           context_.now - gateways_[gateway_of(copy)].heard > net::Routes::kOverdueAfter;
+    return is_archive(copy) && find_copy(answers, copy) == nullptr;
   };
   strike_out(log, [&](const Copy& copy) { return is_silent(copy) && has_lapsed(copy, store_.state(log)); });
-  store_.date_copies(log, [&](const Copy& copy) { return is_silent(copy) ? kLongAgo : copy.said; });
+  store_.date_copies(log, [&](const Copy& copy) {
+    return is_silent(copy) && context_.now - gateways_[gateway_of(copy)].heard > net::Routes::kOverdueAfter
+               ? kLongAgo
+               : copy.said;
+  });
 }
 
 void Ledger::strike_out(const LogId& log, const std::function<bool(const Copy&)>& is_refuted) {
@@ -87,6 +93,10 @@ Uptime Ledger::birth_of(const LogId& log, Seq seq) const {
   return duty_to(log) == Duty::heir ? absent_.at(log.device).since : started_ - kClearWithin;
 }
 
+Seq Ledger::first_since(const LogId& log, Uptime then) const {
+  return births_[static_cast<std::size_t>(log.stream)].first_since(then);
+}
+
 Duty Ledger::duty_to(const LogId& log) const {
   if (log.device == context_.self()) return Duty::issuer;
   const auto found = absent_.find(log.device);
@@ -102,16 +112,11 @@ bool Ledger::is_in_doubt(DeviceId far_holder) const {
 
 Spread Ledger::spread(const LogId& log) const {
   const LogState& state = store_.state(log);
-  RangeSet doubted;
-  RangeSet sure;
-  for (const Copy& copy : state.copies) {
-    if (copy.kind != Copy::Kind::far) continue;
-    if ((log.device == context_.self() && is_in_doubt(copy.device)) || !places_.is_proven(copy))
-      doubted = doubted | copy.held;
-    else if (!copy.stopped_short())
-      sure = sure | copy.held;
-  }
-  return {state.far - (doubted - sure), state.far};
+  const auto counts = [&](const Copy& copy) {
+    return copy.kind != Copy::Kind::far || log.device != context_.self() || !is_in_doubt(copy.device);
+  };
+  return {topology_.spread(state, Topology::Apart::surely, counts),
+          topology_.spread(state, Topology::Apart::probably)};
 }
 
 Assessment Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
@@ -127,12 +132,17 @@ Assessment Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
   return need;
 }
 
-Ledger::Exposure Ledger::exposure(Uptime now) const {
+Ledger::Exposure Ledger::exposure_to_report() const {
+  const bool is_first = context_.now - heard_again_at_ < kHealthPeriod * 3 / 4;
+  return exposure(context_.now, is_first ? &Assessment::unproven : &Assessment::exposed);
+}
+
+Ledger::Exposure Ledger::exposure(Uptime now, RangeSet Assessment::*which) const {
   Exposure all;
   for (const auto& [log, state] : store_.logs()) {
     const Duty duty = duty_to(log);
     if (log.stream != Stream::stamps || duty == Duty::holder) continue;
-    const RangeSet places = assess(log, duty, now).exposed;
+    const RangeSet places = assess(log, duty, now).*which;
     if (places.empty()) continue;
     all.entries += places.count();
     // An heir cannot tell how long an entry was exposed before its issuer was lost.
@@ -150,11 +160,10 @@ std::vector<const Copy*> Ledger::far_copies(const Place& place) const {
   const LogState& state = store_.state(place.log);
   std::vector<const Copy*> copies;
   if (place.log.device != context_.self() || !state.held().contains(place.seq) ||
-      !spread(place.log).enough.contains(place.seq))
+      !topology_.spread(state, Topology::Apart::surely).contains(place.seq))
     return copies;
   for (const Copy& copy : state.copies) {
-    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq) && places_.is_proven(copy))
-      copies.push_back(&copy);
+    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq)) copies.push_back(&copy);
   }
   return copies;
 }
