@@ -14,11 +14,11 @@ void expect_no_true_time(TestRoom& room, int seconds) {
   }
 }
 
-/// Three servers, each of which follows the one before. Hosts give pulses from such only with a receiver
-/// named.
+/// Three servers, each of which follows the one before. Hosts give pulses from a follower only with a
+/// receiver named. The first needs no name.
 void lay_a_chain(TestRoom& room, std::array<DeviceId, 3> anchors) {
   for (std::uint32_t link = 0; link < 3; ++link)
-    room.nodes[anchors.at(link)].feed_source = {link + 1, link, 77};
+    room.nodes[anchors.at(link)].feed_source = {link + 1, link, link > 0 ? 77U : 0U};
 }
 
 TEST(FeedFamilies, TheEndsOfAChainCountOnceWhileItsMiddleIsLateOrRestarts) {

@@ -1,6 +1,7 @@
 #include "device/timekeeper/leap_watch.h"
 
 #include <cstdlib>
+#include <utility>
 
 namespace meshtime {
 namespace {
@@ -27,28 +28,46 @@ void LeapWatch::on_leap(CalendarLeap leap, Counter now) {
 // hosts may be set at once, so a leap onto the date is a pause only if no sound neighbour missed it.
 bool LeapWatch::may_be_shared(const Own& own, const Neighbourhood& neighbourhood, Counter now) const {
   const auto is_alike = [&](const Told& told) {
-    return !own.leap.onto_date || std::abs(told.by - own.leap.by) < kLeapsDiffer;
+    return told.by > 0 && (!own.leap.onto_date || std::abs(told.by - own.leap.by) < kLeapsDiffer);
   };
   const auto moved = static_cast<std::size_t>(std::ranges::count_if(told_, is_alike));
   if (!own.leap.onto_date && moved >= std::max<std::size_t>(liars_, 1)) return true;
+  // A neighbour that says nothing may have no chip. One that has is given time to say so.
+  const bool all_have_said = moved > 0 && now - own.at > kChipsReadWithin + silence_ / 2;
   std::size_t unmoved = 0;
   for (const auto& neighbour : neighbourhood.all()) {
     const auto told = std::ranges::find(told_, neighbour->claim().device, &Told::device);
-    if (neighbourhood.live(*neighbour, now) && (told == told_.end() || !is_alike(*told))) ++unmoved;
+    if (neighbourhood.live(*neighbour, now) && (told == told_.end() ? !all_have_said : !is_alike(*told))) ++unmoved;
   }
   return unmoved <= liars_ && (moved > 0 || now - own.at > kChipsReadWithin);
 }
 
-std::optional<LeapWatch::Ruling> LeapWatch::review(const Neighbourhood& neighbourhood, Nanos truth_silence,
-                                                   Counter now) {
+void LeapWatch::hear(const Neighbourhood& neighbourhood, Counter now) {
   std::erase_if(told_, [&](const Told& told) { return std::abs(now - told.at) > tells_for(); });
   for (const auto& neighbour : neighbourhood.all()) {
     const ByteView said = neighbour->beacon.extra(BeaconExtra::leap);
     if (said.empty() || !neighbourhood.live(*neighbour, now)) continue;
     const DeviceId device = neighbour->claim().device;
-    std::erase_if(told_, [&](const Told& told) { return told.device == device; });
-    told_.push_back({device, Reader(said).natural(kMaxTime / kMillisecond) * kMillisecond, now});
+    const Nanos by = Reader(said).natural(kMaxTime / kMillisecond) * kMillisecond;
+    auto told = std::ranges::find(told_, device, &Told::device);
+    if (told == told_.end()) told = told_.insert(told, {device, by, now, now});
+    *told = {device, by, now, told->by == by ? told->since : now};
   }
+  if (has_chip_ || (own_ && (!own_->ruled || now - own_->at < 3 * tells_for()))) return;
+  // With no chip of its own, it goes by more of its neighbours' than can be faulty.
+  for (const Told& one : told_) {
+    const auto is_alike = [&](const Told& other) {
+      return other.by > 0 && std::abs(other.by - one.by) < kLeapsDiffer;
+    };
+    if (one.by > 0 && std::cmp_greater(std::ranges::count_if(told_, is_alike), liars_) &&
+        (!own_ || own_->at != now || one.by > own_->leap.by))
+      own_ = {{one.by, true}, now};
+  }
+}
+
+std::optional<LeapWatch::Ruling> LeapWatch::review(const Neighbourhood& neighbourhood, Nanos truth_silence,
+                                                   Counter now) {
+  hear(neighbourhood, now);
   if (!own_ || own_->ruled) return std::nullopt;
   Own& own = *own_;
   own.shared = own.shared || may_be_shared(own, neighbourhood, now);
@@ -63,9 +82,13 @@ std::optional<CalendarLeap> LeapWatch::on_clock_fault() {
 }
 
 std::optional<BeaconExtra> LeapWatch::extra(Counter now) const {
-  if (!own_ || std::abs(now - own_->at) > tells_for()) return std::nullopt;
+  const bool leapt = own_ && std::abs(now - own_->at) <= tells_for();
+  const auto is_unanswered = [&](const Told& told) {
+    return told.by > 0 && !(own_ && std::abs(told.since - own_->at) <= tells_for());
+  };
+  if (!has_chip_ || (!leapt && std::ranges::none_of(told_, is_unanswered))) return std::nullopt;
   Writer out;
-  out.natural(own_->leap.by / kMillisecond);
+  out.natural(leapt ? own_->leap.by / kMillisecond : 0);
   return BeaconExtra{BeaconExtra::leap, out.take()};
 }
 

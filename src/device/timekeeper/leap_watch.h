@@ -12,8 +12,8 @@ namespace meshtime {
 
 class LeapWatch {
  public:
-  explicit LeapWatch(const MineRules& rules)
-      : liars_(static_cast<std::size_t>(rules.tolerated_faults)), silence_(Pace(rules).silence) {}
+  LeapWatch(const MineRules& rules, bool has_chip)
+      : has_chip_(has_chip), liars_(static_cast<std::size_t>(rules.tolerated_faults)), silence_(Pace(rules).silence) {}
 
   struct Ruling {
     CalendarLeap leap;
@@ -26,7 +26,7 @@ class LeapWatch {
   std::optional<Ruling> review(const Neighbourhood& neighbourhood, Nanos truth_silence, Counter now);
   /// Links or feeds have shown a fault by themselves. Gives any leap that awaited a ruling.
   std::optional<CalendarLeap> on_clock_fault();
-  /// What to tell neighbours.
+  /// What to tell neighbours: its leap, or 0 if another has told of one that its own chip does not show.
   [[nodiscard]] std::optional<BeaconExtra> extra(Counter now) const;
 
  private:
@@ -34,6 +34,7 @@ class LeapWatch {
     DeviceId device = 0;
     Nanos by = 0;
     Counter at;
+    Counter since;
   };
   struct Own {
     CalendarLeap leap;
@@ -43,8 +44,10 @@ class LeapWatch {
   };
 
   [[nodiscard]] Nanos tells_for() const;
+  void hear(const Neighbourhood& neighbourhood, Counter now);
   [[nodiscard]] bool may_be_shared(const Own& own, const Neighbourhood& neighbourhood, Counter now) const;
 
+  bool has_chip_;
   std::size_t liars_;
   Nanos silence_;
   std::vector<Told> told_;  ///< Kept for a while, as a neighbour that was paused starts again.

@@ -20,13 +20,15 @@ struct Chip : CalendarWitness {
 
 class Guests {
  public:
-  Guests(std::uint64_t seed, DeviceId anchors)
+  /// The last few may have no chip.
+  Guests(std::uint64_t seed, DeviceId anchors, std::size_t chipless = 0)
       : chips(5 + seed * 7 % 6),
         room(static_cast<DeviceId>(chips.size()), anchors, seed,
              {.calendar = seed % 2 == 0 ? CalendarKind::battery : CalendarKind::none}) {
     room.reach = 3;
     for (DeviceId device = 0; device < chips.size(); ++device) {
       room.nodes[device].calendar_base.witness = &chips[device];
+      room.nodes[device].calendar_base.tick = device + chipless < chips.size() ? kSecond : 0;
       room.start(device, 0);
     }
     room.run(100 * kSecond + room.random.below(20 * kSecond));
@@ -75,6 +77,26 @@ TEST(LeapWatch, BoundsHoldBothAPauseAndNoneIfAllChipsLeapOntoTheirDatesAndNoFeed
         ASSERT_GE(now->latest - before.earliest, passed + pause - drift(passed + pause, kTimelinePpb))
             << second;
         ASSERT_LE(now->earliest - before.latest, passed + drift(passed, kTimelinePpb)) << second;
+      }
+    }
+  }
+}
+
+TEST(LeapWatch, NeighboursWithNoChipExcludeNoPauseAndAllowForItToo) {
+  constexpr Nanos kPause = 20 * kSecond;
+  for (const std::uint64_t seed : {1U, 6U, 7U, 12U}) {
+    Guests mine(seed, 0, 2);
+    TestRoom& room = mine.room;
+    const Interval<MeshTime> before = room.answer(0).interval.value();
+    const Nanos began = room.now;
+    mine.leap(mine.chips.size() - 2, kPause, true);
+    room.run(8 * kSecond);
+    for (int second = 0; second < 120; ++second, room.run(kSecond)) {
+      const Nanos passed = room.now - began + kPause;
+      for (DeviceId device = 0; device < mine.chips.size(); ++device) {
+        const auto now = room.answer(device).interval;
+        ASSERT_TRUE(now ? now->latest - before.earliest >= passed - drift(passed, kTimelinePpb) : second < 60)
+            << "seed " << seed << ", device " << device << " after " << second;
       }
     }
   }

@@ -100,12 +100,14 @@ bool ChipCalendar::awaits_ruling(const HostReading& last) {
   if (!leap) doubt_.reset();
   if (leap && !doubt_) {
     leap_ = leap;
+    unruled_ += leap->onto_date ? leap->by : 0;
     if (!leap->onto_date) doubt_ = {host_.now + kRulesWithin};
   }
   return doubt_ && host_.now < doubt_->until;
 }
 
 void ChipCalendar::rule_on_leap(bool paused) {
+  if (std::exchange(unruled_, 0) != 0) ++edition_;
   if (doubt_) doubt_ = {read_at_ + (paused ? kTellsWithin : 0), paused};
 }
 

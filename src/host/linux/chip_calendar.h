@@ -52,7 +52,7 @@ class ChipCalendar : public CalendarWitness {
 
   [[nodiscard]] Bytes note() const override {
     return encode(
-        ChipNote{run_, host_.now.ns + less_raw_, kept_ties_, kept_date_, {{less_raw_, date_lead()}}});
+        ChipNote{run_, host_.now.ns + less_raw_, kept_ties_, kept_date_, {{less_raw_ - unruled_, date_lead() - unruled_}}});
   }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
@@ -84,6 +84,8 @@ class ChipCalendar : public CalendarWitness {
   HostReading host_;  ///< The last reading that it has taken.
   RawTime read_at_ = host_.now;
   std::optional<CalendarLeap> leap_;
+  /// Leaps onto the date that await a ruling. Notes leave them out, so a later start would find them again.
+  Nanos unruled_ = 0;
   struct Doubt {
     RawTime until;
     bool paused = true;  ///< Unless the device rules otherwise.

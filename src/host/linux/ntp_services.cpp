@@ -19,6 +19,8 @@ namespace meshtime {
 namespace {
 
 constexpr int kSilentPolls = 5;
+constexpr Nanos kQuickPoll = kSecond;
+constexpr Nanos kInStep = 250 * kMillisecond;
 constexpr Nanos kSlowestPoll = 32 * kSecond;
 
 std::uint32_t hash_of(std::string_view text) {
@@ -136,6 +138,13 @@ void NtpAnchor::take(const Datagram& datagram) {
         "that has a receiver, or name the one behind this as `source` in [anchor]");
   }
   oscillator_.now();  // Throws if the host slept during the exchange.
+  if (ntp::fingerprint(*reply) && config_.poll > kQuickPoll) {
+    // A fingerprint may last only a second, so anchors ask at the same instants, by their servers' own time.
+    const Nanos late = (sample.time.middle().ns - kSecond / 2 + kInStep) % config_.poll - kInStep;
+    in_step_ = in_step_ || late < kInStep;
+    next_poll_ = host_now() + (late < kInStep ? 1 : 2) * config_.poll - late;
+    if (!in_step_) return;
+  }
   const FeedSource source{server_name_, upstream_of(*reply),
                           config_.source.empty() ? 0 : hash_of(config_.source), aliases_of(config_.server)};
   gate_.offer(*port_, {arrived, sample.time.middle(), sample.time.half_width(), source}, true);
