@@ -37,7 +37,8 @@ bool LeapWatch::may_be_shared(const Own& own, const Neighbourhood& neighbourhood
   std::size_t unmoved = 0;
   for (const auto& neighbour : neighbourhood.all()) {
     const auto told = std::ranges::find(told_, neighbour->claim().device, &Told::device);
-    if (neighbourhood.live(*neighbour, now) && (told == told_.end() ? !all_have_said : !is_alike(*told))) ++unmoved;
+    if (neighbourhood.live(*neighbour, now) && (told == told_.end() ? !all_have_said : !is_alike(*told)))
+      ++unmoved;
   }
   return unmoved <= liars_ && (moved > 0 || now - own.at > kChipsReadWithin);
 }

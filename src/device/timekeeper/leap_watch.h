@@ -13,7 +13,9 @@ namespace meshtime {
 class LeapWatch {
  public:
   LeapWatch(const MineRules& rules, bool has_chip)
-      : has_chip_(has_chip), liars_(static_cast<std::size_t>(rules.tolerated_faults)), silence_(Pace(rules).silence) {}
+      : has_chip_(has_chip),
+        liars_(static_cast<std::size_t>(rules.tolerated_faults)),
+        silence_(Pace(rules).silence) {}
 
   struct Ruling {
     CalendarLeap leap;

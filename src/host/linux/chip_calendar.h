@@ -51,8 +51,11 @@ class ChipCalendar : public CalendarWitness {
   [[nodiscard]] std::optional<Nanos> chip_lead() const;
 
   [[nodiscard]] Bytes note() const override {
-    return encode(
-        ChipNote{run_, host_.now.ns + less_raw_, kept_ties_, kept_date_, {{less_raw_ - unruled_, date_lead() - unruled_}}});
+    return encode(ChipNote{run_,
+                           host_.now.ns + less_raw_,
+                           kept_ties_,
+                           kept_date_,
+                           {{less_raw_ - unruled_, date_lead() - unruled_}}});
   }
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
