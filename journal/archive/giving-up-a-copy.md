@@ -26,7 +26,9 @@ All are in `archive/keeper.cpp`, on facts from `host/os/medium.cpp`.
 
 The identity is a random number, hashed with the birth of the folder. So a rename keeps it, and no copy has it. A mirror's gateway keeps the note, so the mirror needs nothing writable but its archive. `collect --free` keeps it beside the key, and if it cannot, gives only to a confirmed archive.
 
-The first version doubted every empty folder. A `retire` that was killed just after making its shelf was then refused for good. The folders that these programs make are closed to other users and a mount point seldom is, so only an open one is doubted. The same tester then filled a bare mount point with the daily backup, after which it looked meant. So doubted archives count as nothing.
+The first version doubted every empty folder. A `retire` that was killed just after making its shelf was then refused for good. To doubt only folders that are open to other users missed closed mount points. Now only the target itself is spared, if it is closed as these programs make it, and so are temporary folders. The same tester then filled a bare mount point with the daily backup, after which it looked meant. So doubted archives count as nothing.
+
+Taking a new disk without a question, when the last keeper was on the root disk, at first left that keeper good. The tester then had records given to the old copy under the new disk's mount point. It now needs confirming again.
 
 ## What lost
 
@@ -56,7 +58,7 @@ One gains its identity when it is first mirrored into or given to, and keeps the
 
 ## What cannot be told
 
-- A first use under a bare mount point that has other files in it, or is closed to other users, or is not on the root disk, or is a container's volume. It is the same as a folder that was meant.
+- A first use under a bare mount point that has other files in it, or is itself the target and closed to other users, or is not on the root disk, or is a container's volume. It is the same as a folder that was meant.
 - A disk that was cloned block by block.
 - On FAT and FUSE with no birth times, a copy from its original. The volume's type still tells most.
 

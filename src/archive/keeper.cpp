@@ -115,7 +115,11 @@ Keeper read_keeper(Reader& in) {
 
 Trust trust_at(const fs::path& folder) {
   const fs::path above = nearest_existing(folder);
-  return is_doubted(above) || (may_be_a_mount_point(above) && is_bare(above)) ? Trust::doubted : Trust::plain;
+  // A run that was cut short leaves its own folder empty, and closed to others.
+  const bool may_be_own =
+      exists(folder) && (status(above).permissions() & fs::perms::others_all) == fs::perms::none;
+  return is_doubted(above) || (!may_be_own && may_be_a_mount_point(above) && is_bare(above)) ? Trust::doubted
+                                                                                             : Trust::plain;
 }
 
 void give_identity(const fs::path& folder, const fs::path& records, Trust trust) {
@@ -182,8 +186,11 @@ std::string Keepers::doubt_of(const Keeper& keeper) const {
   const auto itself =
       std::ranges::find(all, keeper.identity, [](auto& each) { return each.keeper.identity; });
   if (itself != all.end()) {
-    const bool is_replaced = std::any_of(std::next(itself), all.end(),
-                                         [&](const Known& each) { return each.keeper.line == keeper.line; });
+    // One on the root disk may lie under the mount point of any later disk.
+    const bool is_on_root = keeper.volume == volume_of("/");
+    const bool is_replaced = std::any_of(std::next(itself), all.end(), [&](const Known& each) {
+      return each.keeper.line == keeper.line || (is_on_root && each.keeper.volume != keeper.volume);
+    });
     return is_replaced ? "another has since taken its place, whose disk perhaps is not mounted" : "";
   }
   if (all.empty() || keeper.trust == Trust::confirmed || keeper.volume == all.back().keeper.volume) return {};

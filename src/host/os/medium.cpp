@@ -101,8 +101,7 @@ fs::path upper_layer_of(const fs::path& overlay) {
     if (at == std::string::npos || line.find(numbers) == std::string::npos) continue;
     line.erase(0, at + kOption.size());
     fs::path upper = line.substr(0, line.find(','));
-    const auto is_it =
-        upper.is_absolute() && file_system_of(upper).f_blocks == file_system_of(overlay).f_blocks;
+    const auto is_it = file_system_of(upper).f_blocks == file_system_of(overlay).f_blocks;
     if (is_it && device_of(upper) != device) return upper;
   }
   return {};
@@ -171,9 +170,9 @@ std::uint64_t volume_of(const fs::path& folder) {
 
 bool may_be_a_mount_point(const fs::path& folder) {
   std::error_code unknown;
-  // One that is closed to others may be this program's, from a run that was cut short.
-  return !is_mount_root(folder) && device_of(folder) == device_of("/") &&
-         (fs::status(folder, unknown).permissions() & fs::perms::others_all) != fs::perms::none;
+  const bool is_temporary =
+      (fs::status(folder.parent_path(), unknown).permissions() & fs::perms::sticky_bit) != fs::perms::none;
+  return !is_mount_root(folder) && device_of(folder) == device_of("/") && !is_temporary;
 }
 
 }  // namespace meshtime
