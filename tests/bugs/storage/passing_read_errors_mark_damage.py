@@ -1,4 +1,4 @@
-"""Each file that `segments mend` opens fails to open once, as when a host is short of files for a moment.
+"""Each file that `segments mend` opens fails to open, once or for a while, as when a host is short of files.
 
 Right: the command fails or goes on, and nothing is marked or set aside as damaged.
 """
@@ -20,10 +20,12 @@ def case(folder: Path) -> None:
     must("strace", "-o", trace, "-e", "trace=openat", *mend)
     calls = [number for number, line in enumerate(trace.read_text().splitlines(), 1) if str(archive) in line]
     assert len(calls) > 10
-    for call in calls:
+    spells = [("-P", archive / name, f"{first}..{first + 1}") for name in ("roster", "format") for first in range(1, 5)]
+    for *only, when in [*((call,) for call in calls), *spells]:
         shutil.rmtree(archive)
         shutil.copytree(sound, archive)
-        done = run("strace", "-o", trace, "-e", "trace=openat", "-e", f"inject=openat:error=ENFILE:when={call}", *mend)
+        done = run("strace", "-o", trace, "-e", "trace=openat", *only, "-e", f"inject=openat:error=ENFILE:when={when}",
+                   *mend)
         marks = [*archive.glob("*damaged*"), *(name for name in ("sources", "roster")
                                                if (archive / name).read_bytes() != (sound / name).read_bytes())]
         failed = [line for line in trace.read_text().splitlines() if "INJECTED" in line]
