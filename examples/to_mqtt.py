@@ -47,7 +47,8 @@ for event in meshtime.events(archive, cursor_file.read_text() if cursor_file.exi
     topic = "doubts" if event["kind"] != "event" else "alarms" if event["urgent"] else "readings"
     if topic == "readings" and event["data"] is None:
         continue
-    message = {name: event[name] for name in ("id", "name", "label", "caution", "in_doubt")}
+    message = {name: event[name] for name in ("name", "label", "caution", "in_doubt", "judged")}
+    message["id"] = event.get("event", event["id"])
     message["reading"] = (event["data"] or b"").decode(errors="backslashreplace")
     for name in ("earliest_ns", "latest_ns"):  # As text, since they pass 2**53.
         message[name] = None if event[name] is None else str(event[name])

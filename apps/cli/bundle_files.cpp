@@ -181,9 +181,9 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads, Edition ed
                          .ended_keys_vouch = edition == Edition::of_0_5};
   Events events = select_events(excerpt, query);
   PairBook pairs(excerpt, nullptr,
-                 edition == Edition::of_0_5                        ? Believed::every_link
-                 : edition == Edition::current && kPageVersion > 5 ? Believed::surveyed_links
-                                                                   : Believed::possible_links);
+                 edition == Edition::of_0_5    ? Believed::every_link
+                 : edition == Edition::current ? Believed::surveyed_links
+                                               : Believed::possible_links);
   const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs, edition);
   const std::string name = "an excerpt, whose SHA-256 is " + to_hex(digest_file(excerpt.path()));
   const Heading heading = heading_of(excerpt, name, query, events, made.verdict);

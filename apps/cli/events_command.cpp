@@ -289,13 +289,15 @@ class Follower {
     }
   }
 
-  [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each) const {
+  [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each, const std::string& id = {}) const {
     const Stamp& stamp = each.stamp;
     const std::string cursor =
         to_string(position_) + (told_.sum() == 0 ? "" : kSumMark + std::to_string(told_.sum()));
-    Json line =
-        with_cargo(Json::object().set("kind", kind).set("cursor", cursor).set("id", to_string(each.id)),
-                   stamp.data, stamp.urgent);
+    Json line = with_cargo(Json::object()
+                               .set("kind", kind)
+                               .set("cursor", cursor)
+                               .set("id", id.empty() ? to_string(each.id) : id),
+                           stamp.data, stamp.urgent);
     line.set("label", stamp.label)
         .set("digest", to_hex(stamp.digest))
         .set("device", each.issuer)
@@ -307,11 +309,14 @@ class Follower {
     return line;
   }
 
-  /// A consumer that takes every line for an event finds each field, but no reading or alarm to act on again.
+  /// A consumer that takes every line for an event finds each field, but no id that it has, and no reading
+  /// or alarm to act on again. One that asks for news has always had the event's id there.
   [[nodiscard]] Json news_of(std::string_view kind, Arrived event) const {
     event.stamp.data.reset();
     event.stamp.urgent = false;
-    return line_of(kind, event);
+    const std::string id = to_string(event.id);
+    return line_of(kind, event, wants_news_ ? id : fmt::format("{}/{}/{}", id, kind, to_hex(random_word())))
+        .set("event", id);
   }
 
   const Arguments& arguments_;

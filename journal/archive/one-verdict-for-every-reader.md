@@ -26,10 +26,11 @@ Such a consumer may take every line for an event, and save each cursor.
 | a warning on standard error | No program acts on it |
 | the short lines of `--news` | They lack `name` and `data`, so the manual's own example would crash |
 | doubts as a field of the next event | There may be no next event |
-| **a whole line, with no data and not urgent** | It repeats an id, which the manual already had consumers expect after damage |
+| a whole line under the event's id, with no data and not urgent | Built first. A tester's (a model's) consumer with the id as its primary key died on it at every start, and got no later alarm |
+| **the same, with an id of its own** | Whoever counts lines, and not events, counts it |
 
 With `--news`, every doubt that stands is told at each start. As a default, a program that polls until nothing is new would never stop. Doubts have no place in the order of arrival, so the cursor carries the exclusive or of hashes of the ids that were told.
-If that equals the sum of those that stand, nothing is told, and otherwise all are. A mine with no doubts has the cursors of 0.6. A doubt that ends while the consumer is away is not taken back, which errs on the safe side.
+If that equals the sum of those that stand, or of the first few, only the rest are told, and otherwise all are. Without the first few, a consumer of ten lines a run got the same ten for ever. A mine with no doubts has the cursors of 0.6. A doubt that ends while the consumer is away is not taken back, which errs on the safe side.
 
 ## Other verdicts that rested on a missing fact
 
@@ -42,6 +43,7 @@ If that equals the sum of those that stand, nothing is told, and otherwise all a
 | the entry of a receipt | A gateway kept the receipt, against the issuer's room | It is dropped, as receipts only ever travel with their entry. That needs no account for each signer |
 
 To caution every stamp with nothing after it would mark nearly each line of a live stream, and teach readers to ignore cautions. So a stamp at the archive's very end is spared until any device's record is 5.5 s later.
+That was still too soon in a gateway's archive, where a journal comes every two minutes: a tester (a model) found each quiet sensor's newest stamp cautioned. There it now takes a holder's later trail with no link to the device, or three minutes.
 Seals of 0.6 lack the new finding. Passing over them would cost an excerpt its countersigned root, so the finding goes beside the root. Whoever cuts the excerpt could leave it out there.
 
 `timeline` on a damaged archive still gives orders, and exits 1 with the damage named. It would have to doubt every stamp in an archive that has no trails.

@@ -28,13 +28,16 @@ class Told {
   void remove(const StampId& id) { sum_ ^= ids_.erase(id) > 0 ? share_of(id) : 0; }
 
   /// Takes all the doubts that stand, once the consumer has all the events. The first time, those that this
-  /// run has not told count as told if they are the very ones that the earlier run did.
+  /// run has not told count as told if they are the very ones that the earlier run did. So do the first few
+  /// of them, as they are told in order, and that run may have ended among them.
   void take_over(const std::set<StampId>& standing) {
     if (std::exchange(has_taken_over_, true)) return;
-    std::uint64_t rest = 0;
-    for (const StampId& id : standing) rest ^= ids_.contains(id) ? 0 : share_of(id);
-    if (std::exchange(earlier_sum_, 0).value_or(rest) != rest) return;
-    for (const StampId& id : standing) add(id, 0);
+    const std::optional<std::uint64_t> earlier = std::exchange(earlier_sum_, 0);
+    auto end = standing.begin();
+    std::uint64_t sum = 0;
+    for (; end != standing.end() && sum != earlier; ++end) sum ^= ids_.contains(*end) ? 0 : share_of(*end);
+    if (earlier.value_or(sum) != sum) return;
+    for (auto each = standing.begin(); each != end; ++each) add(*each, 0);
   }
 
  private:

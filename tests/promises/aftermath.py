@@ -36,6 +36,9 @@ class Aftermath:
 
     def _must(self, *words: object) -> None:
         if (said := command(*words))["exit_code"]:
+            # Every stopped mine has open tails, which would push the cause out of the report.
+            said["missing"] = [each for each in said.get("missing", [])
+                               if each["kind"] not in ("uncovered", "past head")]
             self._seen.mishaps.append(f"`{words[0]}` said {said}")
 
     def _try(self, kind: str, about: object, owed: object, given: object) -> None:

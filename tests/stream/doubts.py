@@ -29,12 +29,13 @@ def case(folder: Path) -> None:
 
     later = [*meshtime.events(archive, early[-1]["cursor"])]
     doubts = [each for each in later if each["kind"] == "doubt"]
-    require(stamp in was_in_doubt or [each["id"] for each in doubts] == [stamp], f"a resumed consumer gets {later}")
-    require(all(each.keys() == early[0].keys() and each["data"] is None for each in doubts), f"{doubts}")
+    require(stamp in was_in_doubt or [each["event"] for each in doubts] == [stamp], f"a resumed consumer gets {later}")
+    require(all(each.keys() > early[0].keys() and each["data"] is None and each["id"] not in rows
+                for each in doubts), f"{doubts}")
     require(not [*meshtime.events(archive, later[-1]["cursor"])], "a doubt is told again")
     require(not [*meshtime.events(archive, "end")], "a consumer of only what is new is told of the past")
     plain = later[-1]["cursor"].partition("_")[0]
-    require(stamp in [each["id"] for each in meshtime.events(archive, plain)], "a cursor of 0.6 hides a doubt")
+    require(stamp in [each["event"] for each in meshtime.events(archive, plain)], "a cursor of 0.6 hides a doubt")
 
     for _ in later:
         next(follower)
@@ -43,6 +44,13 @@ def case(folder: Path) -> None:
     news = next(follower)
     require((news["kind"], news["device"], news["in_doubt"]) == ("doubt", 3, True), f"a follower gets {news}")
     follower.close()
+
+    cursor, told = plain, []
+    while line := next(meshtime.events(archive, cursor), None):
+        cursor = line["cursor"]
+        require(line.get("event") not in told, "a consumer of one line a run is told one doubt again")
+        told += [line["event"]] if line["kind"] == "doubt" else []
+    require({stamp, news["event"]} <= set(told), f"a consumer of one line a run gets only {told}")
 
     second = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-Bm", "verifier", archive, "--roster", mine.roster)
     said = next(each for each in second.stdout.splitlines() if stamp in each)

@@ -12,9 +12,10 @@ namespace meshtime::inquiry {
 struct Activity {
   /// From the first stamp to the last sign that the mine was at work. Absent if none has a time.
   std::optional<Interval<MeshTime>> stamping;
-  MeshTime reached;  ///< Some stamp or trail was surely this late.
+  MeshTime reached;  ///< Some stamp or trail was surely this late,
+  MeshTime trailed;  ///< and some trail this late.
 
-  auto kept() { return std::tie(stamping, reached); }
+  auto kept() { return std::tie(stamping, reached, trailed); }
 };
 Activity activity_of(Rows& volume, DeviceId device);
 
