@@ -9,6 +9,7 @@
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "exhibits.h"
+#include "host/os/entropy.h"
 #include "host/os/host_clock.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"

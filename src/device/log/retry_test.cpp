@@ -419,6 +419,18 @@ TEST(PossibleRetry, IsSignedForAnHourAfterADiskIsLostThroughAnyRestart) {
   EXPECT_TRUE(marks()) << "with nobody to say that the disk is not old";
 }
 
+TEST(PossibleRetry, IsSignedAtAFirstStartOnlyUntilANeighbourHasAnswered) {
+  for (const bool cut_off : {false, true}) {
+    LogMesh mesh(4);
+    if (cut_off) {
+      mesh.nodes[0].boot = 0;  // As if its folder were put back to before its first start.
+      mesh.nodes[0].cut_off = true;
+      mesh.wipe(0);
+    }
+    EXPECT_EQ(is_marked(ask(mesh, {.retry_key = RetryKey{1}, .at_call = true})), cut_off);
+  }
+}
+
 TEST(RetryKey, ThatWaitsForASlowRestoreHoldsUpNoAlarm) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 200, true);

@@ -37,6 +37,8 @@ class CatchUp {
   [[nodiscard]] bool is_first_start() const {
     return context_.is_new() && store_.was_empty() && !has_lost_some();
   }
+  /// Only a neighbour can tell a first start from a folder that was put back to before it.
+  [[nodiscard]] bool has_asked_any() const { return roll_called_ || !answered_.empty(); }
   /// The disk is empty or old, or may be.
   [[nodiscard]] bool has_forgotten() const {
     return has_lost_some() || (store_.was_empty() && !context_.is_new());

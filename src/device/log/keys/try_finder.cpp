@@ -60,7 +60,7 @@ bool TryFinder::may_have_missed() const {
       !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() ||
       !context_.disk.read_failure().empty())
     return true;
-  if (catch_up_.is_first_start()) return false;
+  if (catch_up_.is_first_start() && catch_up_.has_asked_any()) return false;
   // No disk can tell by itself that it is old, and a vehicle never meets all its holders again.
   return context_.is_vehicle(context_.self()) ? context_.now < Uptime{kRetriesWithin}
                                               : catch_up_.is_under_way() || !catch_up_.is_complete();
