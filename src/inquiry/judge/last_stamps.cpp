@@ -12,11 +12,12 @@ namespace {
 
 /// Where even a clean stop leaves a log open, a holder that had the stamp this soon is enough.
 constexpr Nanos kPrompt = 20 * kMillisecond;
-/// A device signs its trails every two minutes, and they go by spare air.
+/// A device signs its trails every two minutes, so no sooner can a journal speak for a stamp.
 constexpr Nanos kJournalDelay = 180 * kSecond;
 constexpr std::string_view kOpening =
     "its device may have stopped before neighbours could check its clock again";
-constexpr std::string_view kEnding = ", so it can have been as late as they first saw it";
+constexpr std::string_view kEnding =
+    " (nothing here shows yet that it ran on), so it can have been as late as they first saw it";
 
 /// By the later instant, the device or its neighbours would have found a fault that came before the first.
 template <class T>
