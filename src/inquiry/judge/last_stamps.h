@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "device/record/entry.h"
 #include "device/record/receipt.h"
