@@ -43,7 +43,7 @@ If that equals the sum of those that stand, or of the first few, only the rest a
 | the entry of a receipt | A gateway kept the receipt, against the issuer's room | It is dropped, as receipts only ever travel with their entry. That needs no account for each signer |
 
 To caution every stamp with nothing after it would mark nearly each line of a live stream, and teach readers to ignore cautions. So a stamp at the archive's very end is spared until any device's record is 5.5 s later.
-That was still too soon in a gateway's archive, where journals come 8 to 30 minutes late: a tester (a model) found each quiet sensor's newest stamp cautioned. There it now takes a holder's later trail with no link to the device, or three minutes. That spares what a consumer polls, but not a quiet sensor from then until its journal comes: the archive cannot tell it from a buried one. A signed word from the device a few seconds after its last stamp would, at the cost of a message for each lone stamp. It was not built.
+Journals reach a gateway 8 to 30 minutes late, so a tester (a model) found each quiet sensor's newest stamp cautioned there. The archive cannot tell it from a buried one. I built three minutes of grace, and took them out: they left a buried device's stamp sound, for good if the gateway died meanwhile, and a quiet one's was still cautioned afterwards. A signed word from the device a few seconds after its last stamp would, at the cost of a message for each lone stamp. It was not built.
 Seals of 0.6 lack the new finding. Passing over them would cost an excerpt its countersigned root, so the finding goes beside the root. Whoever cuts the excerpt could leave it out there.
 
 `timeline` on a damaged archive still gives orders, and exits 1 with the damage named. It would have to doubt every stamp in an archive that has no trails.

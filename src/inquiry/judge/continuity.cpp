@@ -497,9 +497,9 @@ Continuity check_continuity(const Archive& archive, const FlagBook& flags, const
 }
 
 void report_tails(const Archive& archive, const FlagBook& flags, DeviceId device, const Continuity& logs,
-                  bool is_growing, const Report& report) {
+                  const Report& report) {
   if (archive.excerpt()) return;
-  for (const auto& [log, last] : logs.last_stamps) last.report(log, flags, is_growing, report);
+  for (const auto& [log, last] : logs.last_stamps) last.report(log, flags, report);
   const Issuers issuers(archive, device);
   const HeardReadings& heard = flags.readings();
   // The time before a renumbered device's first start is told of under its new number.

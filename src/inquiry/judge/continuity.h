@@ -28,6 +28,6 @@ Continuity check_continuity(const Archive& archive, const FlagBook& flags, const
 /// Reports each time in which the device may have made stamps that nothing attests, and its last stamps that
 /// nothing has checked.
 void report_tails(const Archive& archive, const FlagBook& flags, DeviceId device, const Continuity& logs,
-                  bool is_growing, const Report& report);
+                  const Report& report);
 
 }  // namespace meshtime::inquiry

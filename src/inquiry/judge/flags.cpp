@@ -171,7 +171,6 @@ void FlagBook::read(const Archive& archive, const CoverBook& covers, std::size_t
   for (const auto& [device, diary] : diaries) {
     if (const auto& its = diary.activity.stamping) stamping_ = its->hull(stamping_.value_or(*its));
     reached_ = std::max(reached_, diary.activity.reached);
-    trailed_[device] = diary.activity.trailed;
     journals_ += diary.journals;
     astray_ = astray_ || diary.astray;
     for (const auto& [start, readings] : diary.readings) {

@@ -68,7 +68,7 @@ class FlagBook {
   void read(const Archive& archive, const CoverBook& covers, std::size_t threads,
             const Catalogue* catalogue = nullptr);
   auto kept() {
-    return std::tie(spells_, vigils_, hearers_, readings_, journals_, astray_, stamping_, reached_, trailed_);
+    return std::tie(spells_, vigils_, hearers_, readings_, journals_, astray_, stamping_, reached_);
   }
 
   [[nodiscard]] bool ever_accused(DeviceId device) const { return spells_.contains(device); }
@@ -92,12 +92,9 @@ class FlagBook {
   /// Whether mesh time is known to have been over a second from true time. It then places nothing in a span.
   [[nodiscard]] bool is_astray() const { return astray_; }
   [[nodiscard]] std::size_t journals() const { return journals_; }
-  /// For these three, see `Activity`. An excerpt has none.
+  /// For these two, see `Activity`. An excerpt has none.
   [[nodiscard]] const std::optional<Interval<MeshTime>>& stamping() const { return stamping_; }
   [[nodiscard]] MeshTime reached() const { return reached_; }
-  [[nodiscard]] MeshTime trailed(DeviceId device) const {
-    return trailed_.contains(device) ? trailed_.at(device) : MeshTime{};
-  }
 
  private:
   /// The spells that may lie within a minute of the occasion, in order of accuser.
@@ -119,7 +116,6 @@ class FlagBook {
   bool astray_ = false;
   std::optional<Interval<MeshTime>> stamping_;
   MeshTime reached_;
-  std::map<DeviceId, MeshTime> trailed_;
 };
 
 }  // namespace meshtime::inquiry

@@ -237,7 +237,7 @@ Dossier Judge::dossier(DeviceId device, bool needs_counters) const {
     if (!names_every_place(known, finding, tells_of_it)) findings.push_back(std::move(finding));
   };
   for (Finding& finding : found.logs.findings) take(std::move(finding));
-  report_tails(archive_, flags_, device, found.logs, custody_.is_growing(), take);
+  report_tails(archive_, flags_, device, found.logs, take);
   if (!archive_.excerpt())
     std::call_once(sought_unseen_tries_, [&] { unseen_tries_ = doubts_from_unseen_tries(*this); });
   for (auto [each, end] = unseen_tries_.equal_range(device); each != end; ++each) take(each->second);

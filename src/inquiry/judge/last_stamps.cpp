@@ -12,8 +12,6 @@ namespace {
 
 /// Where even a clean stop leaves a log open, a holder that had the stamp this soon is enough.
 constexpr Nanos kPrompt = 20 * kMillisecond;
-/// A device signs its trails every two minutes, so no sooner can a journal speak for a stamp.
-constexpr Nanos kJournalDelay = 180 * kSecond;
 constexpr std::string_view kOpening =
     "its device may have stopped before neighbours could check its clock again";
 constexpr std::string_view kEnding =
@@ -61,7 +59,7 @@ void LastStamps::take(const Entry& entry, const std::vector<Receipt>& receipts, 
     if (age <= kPrompt && last && !last->can_be_closed) last.reset();
   }
   // If its counter failed, its neighbours are sound. One that too few have dated has a caution already.
-  if (last && std::ssize(dating) > rules.tolerated_faults) unchecked_.emplace_back(*last).holders = dating;
+  if (last && std::ssize(dating) > rules.tolerated_faults) unchecked_.push_back(*last);
 }
 
 void LastStamps::finish(const LastStamps& journal, MeshTime signed_until, bool was_cut_short,
@@ -73,17 +71,14 @@ void LastStamps::finish(const LastStamps& journal, MeshTime signed_until, bool w
   });
 }
 
-void LastStamps::report(const LogId& log, const FlagBook& flags, bool is_growing,
-                        const Report& report) const {
+void LastStamps::report(const LogId& log, const FlagBook& flags, const Report& report) const {
   const MineRules& rules = flags.roster().rules();
   const auto heard = flags.readings().find(log);
   Runs runs(report);
-  for (const auto& [seq, reading, time, can_be_closed, holders] : unchecked_) {
+  for (const auto& [seq, reading, time, can_be_closed] : unchecked_) {
     if (heard != flags.readings().end() && is_checked(reading, std::optional(heard->second.latest), rules))
       continue;
-    MeshTime reached = flags.reached() - (is_growing ? kJournalDelay : 0);
-    for (const DeviceId holder : holders) reached = std::max(reached, flags.trailed(holder));
-    if (was_cut_short_ || (can_be_closed && is_checked(time, std::optional(reached), rules)))
+    if (was_cut_short_ || (can_be_closed && is_checked(time, std::optional(flags.reached()), rules)))
       runs.add(
           {log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kOpening).append(kEnding)});
   }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "device/record/entry.h"
 #include "device/record/receipt.h"
@@ -22,9 +21,9 @@ class LastStamps {
   void take(const Entry& entry, const std::vector<Receipt>& receipts, const MineRules& rules);
   /// Takes what the start's other log shows, and how the start is known to have ended.
   void finish(const LastStamps& journal, MeshTime signed_until, bool was_cut_short, const MineRules& rules);
-  /// Those that no neighbour's trail has checked either, once that is due. A running mine's journals take
-  /// minutes to arrive, so in an archive that `is_growing` it is due later, unless a holder's has come.
-  void report(const LogId& log, const FlagBook& flags, bool is_growing, const Report& report) const;
+  /// Those that no neighbour's trail has checked either. The device may yet speak for them, until the archive
+  /// has anything from after that was due.
+  void report(const LogId& log, const FlagBook& flags, const Report& report) const;
   [[nodiscard]] bool empty() const { return unchecked_.empty(); }
   auto kept() { return std::tie(newest_, unchecked_, was_cut_short_); }
 
@@ -35,9 +34,8 @@ class LastStamps {
     Counter reading;
     MeshTime time;
     bool can_be_closed = true;  ///< By a head. No log of 0.4 or earlier can.
-    std::set<DeviceId> holders;
 
-    auto kept() { return std::tie(seq, reading, time, can_be_closed, holders); }
+    auto kept() { return std::tie(seq, reading, time, can_be_closed); }
   };
 
   std::optional<Counter> newest_;

@@ -18,9 +18,9 @@ Activity activity_of(Rows& volume, DeviceId device) {
                                           ? Interval<MeshTime>{{kMaxTime}, span->earliest - kDisorder}
                                           : Interval<MeshTime>{span->latest, span->earliest};
     found.stamping = surely.hull(found.stamping.value_or(surely));
+    found.reached = std::max(found.reached, span->earliest);
     for (const Trail& trail : trails_in(entry))
-      found.trailed = std::max(found.trailed, rough_interval(trail.answer).value_or(*span).earliest);
-    found.reached = std::max({found.reached, found.trailed, span->earliest});
+      found.reached = std::max(found.reached, rough_interval(trail.answer).value_or(*span).earliest);
   };
   for (const LogSpan& span : volume.logs(device)) {
     // A journal may end with a head, which has no trail.

@@ -12,10 +12,9 @@ namespace meshtime::inquiry {
 struct Activity {
   /// From the first stamp to the last sign that the mine was at work. Absent if none has a time.
   std::optional<Interval<MeshTime>> stamping;
-  MeshTime reached;  ///< Some stamp or trail was surely this late,
-  MeshTime trailed;  ///< and some trail this late.
+  MeshTime reached;  ///< Some stamp or trail was surely this late.
 
-  auto kept() { return std::tie(stamping, reached, trailed); }
+  auto kept() { return std::tie(stamping, reached); }
 };
 Activity activity_of(Rows& volume, DeviceId device);
 
