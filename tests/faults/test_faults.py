@@ -225,6 +225,12 @@ class Records(Case):
                 and any(0 <= fall - int(stamp["issued_ns"]) < JUST_BEFORE_NS for fall in self.falls_ns)
                 and {row["caution"] for row in held if row} == {LONE_WITNESS})
 
+    def is_a_last_stamp(self, stamp: dict[str, str], event: dict[str, str], stamps: list[dict[str, str]]) -> bool:
+        """A fall took its device, which made no stamp late enough to show that its clock was checked."""
+        last = max(int(each["true_ns"]) for each in stamps if each["device"] == stamp["device"])
+        return (event["caution"].startswith("unwitnessed: its device may have stopped") and ";" not in event["caution"]
+                and not (self.out / "devices" / stamp["device"]).exists() and last - int(stamp["true_ns"]) < 5.6e9)
+
     def compare_with_truth(self, events: dict[str, dict[str, str]]) -> None:
         stamps = [row for row in rows(self.out / "stamps.csv") if row["recovered"] == "1"]
         ever_faulty = {row["device"] for row in rows(self.out / "faults.csv")}
@@ -232,7 +238,8 @@ class Records(Case):
         for stamp in stamps:
             event = events[stamp["id"]]
             sound = stamp["device"] not in ever_faulty
-            if sound and not self.lost_a_receipt(stamp, event):
+            if sound and event["caution"] and not (self.is_a_last_stamp(stamp, event, stamps)
+                                                   or self.lost_a_receipt(stamp, event)):
                 self.assertEqual(event["caution"], "", stamp["id"])
             if event["true_earliest_ns"] and (sound or not event["caution"]):
                 self.assertLessEqual(int(event["true_earliest_ns"]), int(stamp["true_ns"]), stamp["id"])
