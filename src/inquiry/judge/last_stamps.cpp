@@ -14,7 +14,8 @@ namespace {
 constexpr Nanos kPrompt = 20 * kMillisecond;
 constexpr std::string_view kOpening =
     "its device may have stopped before neighbours could check its clock again";
-constexpr std::string_view kEnding = ", so it can have been as late as they first saw it";
+constexpr std::string_view kEnding =
+    " (nothing here shows yet that it ran on), so it can have been as late as they first saw it";
 
 /// By the later instant, the device or its neighbours would have found a fault that came before the first.
 template <class T>
