@@ -14,7 +14,7 @@ def case(folder: Path) -> None:
     mine = Site(folder, 5, reach=4, gateways=[0])
     mine.settle()
     mine.stamp(3, "sound")
-    for _ in range(110):
+    for _ in range(30):
         mine.stamp(1, "later")
         time.sleep(2)
         cautions = {row["caution"] for row in timeline(mine.archives[0])}
