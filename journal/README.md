@@ -80,7 +80,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [A retry key names an event](records/a-retry-key-names-an-event.md) | A device catches up for at most 12 s and then logs the event, and inquiries fold its tries. That removed 2,600 lines. | Stands. |
 | [A small store that is full keeps its keys](records/a-small-full-store-keeps-its-keys.md) | A full store refuses stamps rather than drop its last 4,096 retry keys. | Stands. |
 | [A stamp that may be a retry says so](records/a-stamp-that-may-be-a-retry.md) | A device that cannot rule out an earlier try now signs that, and readers prove only that such an event came no later than its stamp. That closed three false verdicts with no new version of the record. A retry also waits for a holder in reach, which closed three ways to a second stamp. | Stands. |
-| [A way for every entry](records/a-way-for-every-entry.md) | One function gives every exposed entry a way to one of the mine's furthest ends, so none is left unsent. | Partly replaced: the survey now picks [the ends](records/the-poles-of-a-mine.md). |
+| [A way for every entry](records/a-way-for-every-entry.md) | One function gives every exposed entry a way to one of the mine's furthest ends, so none is left unsent. | Partly replaced: [a map](records/one-map-of-the-tunnels.md) now picks the ends. |
 | [Bytes for each stamp](records/bytes-for-each-stamp.md) | Chained receipts and rounded evidence halved an uploaded stamp to 202 bytes, and raised capacity by a third. | Stands. |
 | [Carrying records on crowded air](records/crowded-air.md) | Lateness must add no traffic. With leaner entries, that took a gateway's tunnel from 14 witnessed stamps a second to 25. | Stands. |
 | [Getting records and health to the surface](records/reaching-the-surface.md) | Signed adverts with a hash chain lead records and health to gateways, and the cable brings the second archive. | Partly replaced: [one replicator](records/one-replicator.md) carries the records. |
@@ -88,11 +88,13 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Getting two receipts over a shared radio](records/copying-records.md) | Gathering stamps into few entries is what counts in a blast, and a stamp with two silent holders is in doubt. | Replaced by [one replicator](records/one-replicator.md). |
 | [Moving records away from a fall](records/far-copies.md) | Two receipts come from the furthest neighbours, and a far copy goes through relays that keep nothing. | Replaced by [one replicator](records/one-replicator.md) and [the rules for getting clear](records/clear-of-a-fall.md), which kept both ideas. |
 | [No record waits in line for nothing](records/no-waiting-in-line.md) | Traces found eleven waits that were no lack of capacity, and curing them took a dense level to 37 witnessed stamps a second. | Stands. |
+| [One map of the tunnels](records/one-map-of-the-tunnels.md) | Far holders are chosen and proven from one map, made of the survey or of neighbours' signed lists. With a refusal believed, that took the aftershocks' late stamps from 6,441 and 5,509 to 2,107 and 1,499, and unsurveyed junctions can now be proven. | Stands. |
 | [One replicator, one forwarder](records/one-replicator.md) | Entries move by one exchange and one forwarder, and nothing is erased without asking the archives again. | Stands. |
-| [Proving where a far holder lies](records/proving-where-a-far-holder-lies.md) | A far copy counts only by the survey, or by two walks that prove a plain tunnel. | Stands. |
+| [Proving where a far holder lies](records/proving-where-a-far-holder-lies.md) | A far copy counts only by the survey, or by two walks that prove a plain tunnel. | Replaced by [one map of the tunnels](records/one-map-of-the-tunnels.md), but for the doubt of a survey. |
+| [Relays that never make each other wait](records/relays-that-never-wait.md) | A full relay now turns a request back, where it used to refuse its neighbour's frames. That ended a deadlock at falls, and took a buried gateway's late stamps from 822, 743 and 32 to 94, 24 and 24. | Stands. |
 | [Sealed requests](records/sealed-requests.md) | A request carries a 10-byte MAC from end to end, so no stranger can make one in a device's name. | Stands. |
 | [Stamping through each interface](records/stamping-through-each-interface.md) | The command is ten times slower than the libraries on a batch, as it syncs each file. Overlapping those gained 15%. | Stands. |
-| [The poles of a mine](records/the-poles-of-a-mine.md) | The issuer picks two holders a fall apart from the survey, which took a short loop from up to 243 late stamps to none. | Stands. |
+| [The poles of a mine](records/the-poles-of-a-mine.md) | The issuer picks two holders a fall apart from the survey, which took a short loop from up to 243 late stamps to none. | Partly replaced: [one map](records/one-map-of-the-tunnels.md) now chooses every far holder. |
 | [Trails across a power cut](records/trails-across-a-power-cut.md) | Trails are saved unsigned every 20 s, and the next start signs them. | Stands. |
 | [Trusting the issuer less](records/trusting-the-issuer-less.md) | A receipt states its holder's own bounds and the reading's age, which limits how far an issuer can move a stamp. | Stands. |
 | [What `clear` rests on](records/what-clear-rests-on.md) | A far holder proves its copy when a client asks, and silence gives null. | Partly replaced: with no survey, [a plain tunnel can be proven](records/proving-where-a-far-holder-lies.md), and the rest is reported as exposed. |
@@ -219,4 +221,5 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
-| [One ledger of dated statements, and one assessment](ledger.md) | Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s, where it did for 100 s, ten minutes or six hours. Its stamps are copied again within about two minutes, where that took twelve. No stored format changed. | Stands. |
+| [One ledger of dated statements, and one assessment](ledger.md) | Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s, where it did for 100 s, ten minutes or six hours. Its stamps are copied again within three minutes, where that took twelve. No stored format changed. | Stands. |
+| [What the sender does when the air is short](fewer-entries.md) | A battery seals at most one entry a second while its exposed entries wait for crowded air. That takes the aftershocks' late stamps from 1,171 and 1,812 to 164 and 353, and saves current. One refusal now ends trust in a gateway. Five other changes to the sender gained too little, or nothing, by themselves. | Stands. |
