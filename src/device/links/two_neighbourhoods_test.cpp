@@ -11,6 +11,7 @@ using Devices = std::vector<DeviceId>;
 TEST(TwoNeighbourhoods, ACrossingJoinsItsArmsOnlyWhileItIsHeard) {
   const std::vector<Devices> links{{1, 2, 3, 4, 5, 6}, {0, 2}, {0, 1}, {0, 4}, {0, 3}, {0, 6}, {0, 5}, {}};
   std::vector<Placed> heard;
+  heard.reserve(links.size());
   for (DeviceId device = 0; device < links.size(); ++device) heard.push_back({device, links[device]});
   const Devices sources{1, 2, 4, 5, 6, 7};
   EXPECT_EQ(within_two_neighbourhoods(sources, heard), sources);
