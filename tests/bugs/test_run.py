@@ -40,6 +40,10 @@ class Judging(unittest.TestCase):
         late = Bug("R1", "Stamps are late.", "time/other.py", "not_clear", also={BUG.test: 9})
         self.assertIsNotNone(judge(BUG.test, "broken promises: not_clear", [BUG, late]))
 
+    def test_nor_does_a_bug_that_is_gone_hide_a_breach_that_none_names(self) -> None:
+        late = Bug("R1", "Stamps are late.", "time/other.py", "not_clear", also={BUG.test: 9})
+        self.assertIn("overlap", judge(BUG.test, "broken promises: not_clear, overlap", [BUG, late]) or "")
+
     def test_a_case_beside_a_bug_may_show_it_only_so_often_in_all_its_runs(self) -> None:
         late = dataclasses.replace(BUG, breaks=["not_clear", "stuck"], also={"time/other.py": 9})
         self.assertIsNone(excess("time/other.py", [("not_clear", 4), ("not_clear", 5)], [late]))
