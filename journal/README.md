@@ -53,6 +53,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Calling sleepers before sending to them](air/calling-sleepers.md) | A short call before each train halved a stamp's wait. Nothing helped in a blast. | Replaced by [one owner of the air](air/one-owner-of-the-air.md), which kept the calls. |
 | [Calls that meet, and rests that were forgiven](air/calls-that-meet.md) | Wide cells at gateways and longer rests on few channels took a dense level from 23 witnessed stamps a second to 35. | Stands. |
 | [Changing slots and groups among sleepers](air/moving-among-sleepers.md) | A device claims a slot before it moves its turn, and names a new group by a check: a cold start went from 2,569 µs to 222. | Stands. |
+| [Finishing bursts, and drawing lots](air/bursts-and-lots.md) | Finishing a burst doubles what a gateway takes, but doubles the wait for a stamp too. Lots harm crowded junctions and vehicles. Neither is in the product yet. | Stands. |
 | [How a beacon is authenticated](air/beacon-authentication.md) | A MAC for each neighbour replaces the signature, so a beacon fits one frame: 92 µs and 1.07 mA, against 163 and 1.51. | Stands. |
 | [How the radio sleeps](air/sleeping.md) | Short, frequent listening windows took the median device from 5.15 mA to 1.07. | Partly replaced: [each device's own cells](air/one-owner-of-the-air.md) took the place of shared windows. |
 | [Late stamps in a mine's first minutes](air/the-first-minutes.md) | No trial got a mine's first stamps clear in time without costing its time, so none was kept. | Stands. |
@@ -88,6 +89,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Getting two receipts over a shared radio](records/copying-records.md) | Gathering stamps into few entries is what counts in a blast, and a stamp with two silent holders is in doubt. | Replaced by [one replicator](records/one-replicator.md). |
 | [Moving records away from a fall](records/far-copies.md) | Two receipts come from the furthest neighbours, and a far copy goes through relays that keep nothing. | Replaced by [one replicator](records/one-replicator.md) and [the rules for getting clear](records/clear-of-a-fall.md), which kept both ideas. |
 | [No record waits in line for nothing](records/no-waiting-in-line.md) | Traces found eleven waits that were no lack of capacity, and curing them took a dense level to 37 witnessed stamps a second. | Stands. |
+| [One ledger of dated statements, and one assessment](records/ledger.md) | Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s, where it did for 100 s, ten minutes or six hours. Its stamps are copied again within three minutes, where that took twelve. No stored format changed. | Stands. |
 | [One map of the tunnels](records/one-map-of-the-tunnels.md) | Far holders are chosen and proven from one map, made of the survey or of neighbours' signed lists. With a refusal believed, that took the aftershocks' late stamps from 6,441 and 5,509 to 2,107 and 1,499, and unsurveyed junctions can now be proven. | Stands. |
 | [One replicator, one forwarder](records/one-replicator.md) | Entries move by one exchange and one forwarder, and nothing is erased without asking the archives again. | Stands. |
 | [Proving where a far holder lies](records/proving-where-a-far-holder-lies.md) | A far copy counts only by the survey, or by two walks that prove a plain tunnel. | Replaced by [one map of the tunnels](records/one-map-of-the-tunnels.md), but for the doubt of a survey. |
@@ -101,6 +103,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [What a client does when a stamp gets no reply](records/client-retries.md) | The library resends only events that have a retry key, and reports the rest as in doubt. | Partly replaced: a resent event is [no longer refused](records/a-retry-key-names-an-event.md) after a restart. |
 | [What a record signs](records/record-format.md) | One COSE signature covers a whole batch with its evidence, and only the choice of stamp is unsigned. | Stands. |
 | [What an archive says that it has](records/what-an-archive-says.md) | An archive states which receipts it lacks and a digest of its entries, so that a lost receipt or a fork shows. | Partly replaced: trails [no longer wait in memory](records/trails-across-a-power-cut.md). |
+| [What the sender does when the air is short](records/fewer-entries.md) | A battery seals at most one entry a second while its exposed entries wait for crowded air. That takes the aftershocks' late stamps from 1,171 and 1,812 to 164 and 353, and saves current. One refusal now ends trust in a gateway. Five other changes to the sender gained too little, or nothing, by themselves. | Stands. |
 | [Who may hold a retry key](records/who-may-hold-a-retry-key.md) | A device with an empty disk waited for all that might hold its keys, which left bugs that no rule could cure. | Replaced by [a retry key names an event](records/a-retry-key-names-an-event.md). |
 
 ## Archives and inquiries
@@ -216,10 +219,3 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [What random mines found](lab/random-mines.md) | The first 300 random mines failed 18 times where fixed scenarios had passed, and each cause was traced. | Partly replaced: its rules for founding gave way to [a few](time/founding-by-few-rules.md). |
 | [What the fixes of 0.6 cost](lab/what-the-fixes-of-0.6-cost.md) | The fixes of 0.6 made the slowest stamps 11% slower in calm, and cost 1.5% of battery life. | A measurement of its day. |
 | [Where the simulator's time goes](lab/simulator-speed.md) | The simulator's profile is flat, and four fifths of it is the device's code, so tuning gained about a tenth. | Stands. |
-
-## Other decisions
-
-| decision | result | today |
-| --- | --- | --- |
-| [One ledger of dated statements, and one assessment](ledger.md) | Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s, where it did for 100 s, ten minutes or six hours. Its stamps are copied again within three minutes, where that took twelve. No stored format changed. | Stands. |
-| [What the sender does when the air is short](fewer-entries.md) | A battery seals at most one entry a second while its exposed entries wait for crowded air. That takes the aftershocks' late stamps from 1,171 and 1,812 to 164 and 353, and saves current. One refusal now ends trust in a gateway. Five other changes to the sender gained too little, or nothing, by themselves. | Stands. |

@@ -541,6 +541,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 
 - [A capture is signed wrong after its daemon knows of a pause](time/capture-after-a-known-pause.md)
 - [A chip that became sound after the start shows no pause](time/late-chip-shows-no-pause.md)
+- [A chip that was set after the start told no neighbour of its leap](time/chip-that-was-set-late-told-no-leap.md)
 - [A chip with no battery, or one that lost its date, times a blackout](time/chip-with-no-battery-times-a-blackout.md)
 - [A chip's drift or correction loses the time for good](time/chip-drift-loses-the-time.md)
 - [A date that is put right on waking hides a pause](time/corrected-date-hides-a-pause.md)

@@ -32,3 +32,7 @@ The simulator's profile is flat. On `buried-gateway` the top function has 6%, an
 With 160 cases at once there were 1,700 daemons, and other work filled the processors. One `fdatasync` then took 0.3 to 0.5 s, and cases failed in their set-up. The disk itself was busy for 12% of the time, with nothing in flight. About 800 threads stood in `wbt_wait`: Linux's writeback throttle hands its few slots to waiters one by one, so when a woken waiter must queue for a processor, the disk moves at the pace of the scheduler. Going down to 96 places did not cure that while other work at normal priority filled the cores. Ending the cases did, within a minute.
 
 So whatever fills the cores beside real daemons must be in the idle class, and must not sync files itself. The inquiry's tests do sync, and so stay in the daemons' lane. A whole run still needs a machine of its own.
+
+## The result
+
+One whole run in a fresh clone took 15.5 minutes on 32 quiet cores, with most of the compiler's and the linter's caches warm. Its lanes took 480, 811 and 856 s, for 16, 780 and 369 tests. With cold caches it has about 12,000 processor seconds more to do, which is six minutes by arithmetic, and was not measured. `-L quick` took 3 minutes 40 s on two cores.

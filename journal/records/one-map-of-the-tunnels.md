@@ -33,6 +33,8 @@ A link needs the word of both ends, or one liar could put the whole mine within 
 
 - **That a near holder could count as one end of the distance.** It saves a hop in five, and a trial had done so. But nothing checks that a neighbour keeps what it signs for. With five such liars among 40 devices, 13 to 26 reports a run hid an exposed stamp. A neighbour now only makes up for the map's doubt, once the issuer itself is 20 devices away. Late stamps there went from 57 to 1 in four runs.
 - That a route which ends early always shows a fall. One dead device at its end looks the same, so a probe goes on past it. So does a route drawn on half a map.
+- That half a map can refute a copy. At its edge devices seem nearer than they are, so a batch that had gone far enough was sent twice more.
+- That a copy's way shows which side has been tried. Round a loop both sides end at one holder, whose copy names only the last, and a vehicle sent one batch back and forth ten times a second.
 - That nothing need wake the sender. A conclusion that is derived can change with no message, as when a neighbour dies.
 
 ## How true the map is
@@ -43,4 +45,10 @@ In a room where all hear all, links show no order, so the roster's coordinates d
 
 ## What is left
 
+The code is no shorter: about 1,540 lines came, and 1,430 went. The relays' own way had to stay, beside the fetching of lists.
+
 A cross-cut is saved by the devices at its ends. It is forgotten if one dies and the other loses its disk. An opening is repeated in the lists, so a device that was deaf to its news still learns of it. A vehicle proves nothing without a survey, and nor does a device in a crowd.
+
+## What a room cost
+
+The first map read the roster's links afresh at every step of a walk, and reading one device's links reads the list of each of its neighbours too. In a room of fifty that took 85% of the processor: two simulated minutes cost 442 s, against 24 before the map. No figure of a run showed it, as the simulator does not charge for such work. It was found because six tests of rooms never finished. The map now keeps the links of devices with over twenty, and the same run takes 21 s, with the same output.

@@ -18,6 +18,7 @@ constexpr Nanos kFeedsSpeakWithin = 40 * kSecond;
 Nanos LeapWatch::tells_for() const { return 2 * kChipsReadWithin + silence_; }
 
 void LeapWatch::on_leap(CalendarLeap leap, Counter now) {
+  has_chip_ = true;  // It may have had no date when the device started.
   // One that only feeds could still exclude is not forgotten.
   const bool shared = own_ && own_->shared && !own_->ruled;
   if (shared && leap.onto_date) leap.by += own_->leap.by;
