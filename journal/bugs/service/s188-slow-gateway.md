@@ -9,3 +9,5 @@ Found in the lab by a model that was working on 0.5.
 **Fix.** None, so it is open. [Sharing the air](../../air/sharing-the-air.md) has the trials that were made on that tunnel.
 
 **Test.** `radio/busy_tunnel_reaches_its_gateway.py`, an expected failure.
+
+With the ledger and the map of the tunnels, 48 seeds of the tunnel all pass, so its expected failure is gone. The dense level was not tried again.
