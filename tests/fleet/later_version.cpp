@@ -22,7 +22,7 @@ void later_on_frame(Device* device, ByteView frame, Counter arrived, Counter now
 
 namespace {
 
-constexpr std::uint8_t kNewFrame = 0xB0;
+constexpr std::uint8_t kNewFrame = 0x10;
 constexpr std::uint8_t kNewExtra = 9;
 constexpr std::uint8_t kValue = 42;
 

@@ -145,7 +145,7 @@ class JoiningTest(FolderTest):
 
         def flood() -> None:
             while not over.wait(0.025):
-                knock = b"\xa3\0" + tag.to_bytes(4, "big") + os.urandom(32) + b"\0"
+                knock = b"\x03\0" + tag.to_bytes(4, "big") + os.urandom(32) + b"\0"
                 for port in self.tunnel.ports[-5:-2]:
                     radio.sendto(knock, ("127.0.0.1", port))
 

@@ -1,7 +1,6 @@
-"""A running mine moves from 0.4 to this version as the manual says, and from this to a later one at leisure."""
+"""A running mine moves from 0.4 or 0.6 to this version as the manual says, and from this to a later one at leisure."""
 
 import json
-import os
 import signal
 import subprocess
 import threading
@@ -14,7 +13,6 @@ from typing import Any
 from mine import BUILD, SOURCE, FolderTest, ask, must, run, status, text, until, warned
 from tunnel import Tunnel
 
-RELEASED = Path(os.environ.get("MESHTIME_RELEASED_0_4", BUILD / "released-0.4"))
 LATER = BUILD / "later"
 
 
@@ -95,13 +93,20 @@ class RunningMine(FolderTest):
         text("audit", archive)
 
 
-class FromTheLastRelease(RunningMine):
-    def test_in_one_visit(self) -> None:
-        built = subprocess.run([SOURCE / "tests/client/build-released", RELEASED, "42c1d7e"], check=False)
+class InOneVisit(RunningMine):
+    def test_from_0_4(self) -> None:
+        self.upgrade("0.4", "42c1d7e")
+
+    def test_from_0_6(self) -> None:
+        self.upgrade("0.6", "241ade16")
+
+    def upgrade(self, release: str, commit: str) -> None:
+        released = BUILD / f"released-{release}"
+        built = subprocess.run([SOURCE / "tests/client/build-released", released, commit], check=False)
         if built.returncode == 77:
-            self.skipTest("this checkout's history does not reach version 0.4.0")
+            self.skipTest(f"this checkout's history does not reach version {release}")
         built.check_returncode()
-        self.commission(RELEASED / "build")
+        self.commission(released / "build")
         tunnel = self.tunnel
         for device in tunnel.devices:
             self.stamp(device)

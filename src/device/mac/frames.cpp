@@ -7,10 +7,9 @@
 namespace meshtime {
 namespace {
 
-// First bytes below `kVersion` are other versions'. In the rest, the place of a marker bit gives the kind,
-// and that kind's flags follow.
-constexpr unsigned kVersion = 0xA0;
-constexpr unsigned kTurn = 0xC0;
+// In the first byte, the place of the highest set bit gives the kind, and that kind's flags follow.
+constexpr unsigned kOtherVersions = 0x80 | 0x20;
+constexpr unsigned kTurn = 0x40;
 constexpr unsigned kDemandShift = 4;
 constexpr unsigned kLaterKinds = 0x10;
 constexpr unsigned kPiece = 0x08;
@@ -77,7 +76,7 @@ AnswerFrame read_answer(unsigned head, Reader& in) {
 }
 
 ByteView without_preface(ByteView frame) {
-  if (frame.size() < 2 || frame[0] != (kVersion | kPreface)) return frame;
+  if (frame.size() < 2 || frame[0] != kPreface) return frame;
   return frame.subspan(std::min<std::size_t>(2U + frame[1], frame.size()));
 }
 
@@ -85,7 +84,9 @@ ByteView without_preface(ByteView frame) {
 
 MineTag mine_tag(const Roster& roster) { return Reader(roster.authority()).word<MineTag>(); }
 
-bool is_other_version(ByteView frame) { return !frame.empty() && frame[0] < kVersion; }
+bool is_other_version(ByteView frame) {
+  return !frame.empty() && (std::bit_floor(unsigned{frame[0]}) & kOtherVersions) != 0;
+}
 
 std::optional<ByteView> knock_body(ByteView frame) {
   frame = without_preface(frame);
@@ -131,14 +132,14 @@ Bytes encode(const TurnFrame& frame) {
 
 Bytes encode(const MiddleFrame& frame) {
   Writer out;
-  put(out, kVersion | kMiddle);
+  put(out, kMiddle);
   out.raw(frame.bytes);
   return out.take();
 }
 
 Bytes encode(const EncoreFrame& frame) {
   Writer out;
-  put(out, kVersion | kEncore);
+  put(out, kEncore);
   put(out, ((frame.name.serial * 4U + frame.name.parts) * 4 + frame.name.padding) * 4 + frame.part);
   out.varint(frame.from);
   out.raw(frame.bytes);
@@ -148,7 +149,7 @@ Bytes encode(const EncoreFrame& frame) {
 Bytes encode(const PieceFrame& frame) {
   Writer out;
   out.reserve(piece_header_bytes(frame.from, frame.to) + frame.bytes.size());
-  put(out, kVersion | kPiece | static_cast<unsigned>(frame.priority));
+  put(out, kPiece | static_cast<unsigned>(frame.priority));
   out.word(frame.mine);
   out.varint(frame.from);
   out.varint(frame.to ? *frame.to + 1 : 0);
@@ -161,7 +162,7 @@ Bytes encode(const PieceFrame& frame) {
 Bytes encode(const AnswerFrame& frame) {
   Writer out;
   out.reserve(kAnswerBytes);
-  put(out, kVersion | kAnswer | bit(frame.sleeps, 1) | bit(frame.more, 2));
+  put(out, kAnswer | bit(frame.sleeps, 1) | bit(frame.more, 2));
   out.word(frame.mine);
   out.varint(frame.from);
   out.varint(frame.to);
@@ -174,7 +175,7 @@ Bytes encode(const AnswerFrame& frame) {
 
 Bytes with_preface(ByteView fields, ByteView frame) {
   Writer out;
-  put(out, kVersion | kPreface);
+  put(out, kPreface);
   put(out, static_cast<unsigned>(fields.size()));
   out.raw(fields);
   out.raw(frame);

@@ -101,7 +101,7 @@ struct AnswerFrame {
 using Frame = std::variant<std::monostate, TurnFrame, MiddleFrame, EncoreFrame, PieceFrame, AnswerFrame>;
 
 /// Begins the frames to and from a newcomer, which has no number yet. They are device/join's.
-inline constexpr std::uint8_t kKnockByte = 0xA3;
+inline constexpr std::uint8_t kKnockByte = 0x03;
 /// What follows that byte. Absent for any other frame.
 std::optional<ByteView> knock_body(ByteView frame);
 

@@ -43,11 +43,11 @@ TEST(LaterVersion, AMessageOfANewKindIsAnsweredForAndDropped) {
 }
 
 TEST(LaterVersion, KnocksNewKindsAndNewClassesAreIgnoredWithNoComplaint) {
-  for (unsigned head = 0xA0; head < 0xC0; ++head) {
+  for (unsigned head = 0; head < 0x20; ++head) {
     Bytes frame(20);
     frame[0] = static_cast<std::uint8_t>(head);
     EXPECT_FALSE(is_other_version(frame));
-    const bool is_later = head == 0xA3 || head >= 0xAE;
+    const bool is_later = head == 0x03 || head >= 0x0E;
     EXPECT_TRUE(!is_later || std::holds_alternative<std::monostate>(decode_frame(frame))) << head;
   }
 }

@@ -294,11 +294,12 @@ TEST(Mac, DISABLED_AFloodOfRecordsCostsASleeperLittle) {
 }
 
 TEST(Frames, OtherVersionsAndRandomBytesAreHarmless) {
-  EXPECT_TRUE(is_other_version(Bytes{0x60, 1, 2}));
+  for (const std::uint8_t head : Bytes{0x20, 0x80, 0xA8, 0xC0})
+    EXPECT_TRUE(is_other_version(Bytes{head, 1, 2}));
   TestAir air(2);
   for (std::uint64_t seed = 0; seed < 5000; ++seed) {
     Bytes frame = numbered(1 + seed % 20, seed);
-    frame[0] = static_cast<std::uint8_t>(0xA0 + frame[0] % 0x60);
+    frame[0] = static_cast<std::uint8_t>(frame[0] % 0x80);
     air.inject(1, frame);
     frame.insert(frame.begin() + 1, sizeof(MineTag), 0);
     air.inject(1, frame);

@@ -29,10 +29,10 @@ def case(folder: Path) -> None:
         text("--device", mine.devices[0], "roster", "new-era", "--mine", mine.authority)
         until(lambda: mine.synchronized() and mine.client(0).now().era_name != era, "the new era")
     time.sleep(20)
-    mine.stop(0, how=signal.SIGTERM)
+    mine.stop(how=signal.SIGTERM)
     use(BUILD)
     upgraded = time.monotonic()
-    mine.start(0)
+    mine.start()
     until(lambda: mine.synchronized(0), "the gateway's time")
     time.sleep(10)
     alarms = view(mine, 0)["alarms"]

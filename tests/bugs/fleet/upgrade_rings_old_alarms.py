@@ -1,4 +1,4 @@
-"""A sensor raises 18 alarms under version 0.5, which rings each and then keeps the last 16. The gateway is upgraded.
+"""A sensor raises 18 alarms under version 0.5, which rings each and then keeps the last 16. The mine is upgraded.
 
 "An alarm rings once on each gateway", so none may then be shown as having just arrived. With CONTROL=1 there are 16.
 """
@@ -23,10 +23,10 @@ def case(folder: Path) -> None:
         must(old / "bin/meshtime", "--device", mine.devices[2], "stamp", folder / "reading", "--urgent",
              "--wait-delivered", "--label", f"gas {number}", "--out", folder / f"{number}.record")
     time.sleep(20)
-    mine.stop(0, how=signal.SIGTERM)
+    mine.stop(how=signal.SIGTERM)
     use(BUILD)
     upgraded = time.monotonic()
-    mine.start(0)
+    mine.start()
     until(lambda: mine.synchronized(0), "the gateway's time")
     time.sleep(5)
     alarms = view(mine, 0)["alarms"]

@@ -29,7 +29,7 @@ def case(folder: Path) -> None:
     def notice() -> bytes:
         with contextlib.suppress(OSError, IndexError):
             frame = Reader(stranger.socket.recv(2048))
-            if frame.word(1) & 0xF8 == 0xA8:
+            if frame.word(1) & 0xF8 == 0x08:
                 _, _, _, kind, _ = frame.raw(2), frame.varint(), frame.varint(), frame.word(1) >> 5, frame.varint()
                 return frame.rest() if kind == UPLINK else b""
         return b""

@@ -25,7 +25,7 @@ def case(folder: Path) -> None:
     def call() -> None:
         while calling:
             for to, name in ((0, 6), (6, 0)):
-                stranger.sendto(bytes([4, 3 if CONTROL else name]), (f"127.0.2.{to + 1}", CABLE_PORT))
+                stranger.sendto(bytes([6, 3 if CONTROL else name]), (f"127.0.2.{to + 1}", CABLE_PORT))
             time.sleep(0.05)
 
     def relay() -> None:

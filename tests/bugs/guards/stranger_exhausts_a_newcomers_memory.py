@@ -12,7 +12,7 @@ from rig import Mine, ask, eventually, require, text
 from rig.faulty_device import CONTROL, Key, Radio, Reader, siphash, varint
 
 NEW, STRANGER, PIECE = 4, 5, 1_400
-KNOCK = b"\xa3"
+KNOCK = b"\x03"
 
 
 def case(folder: Path) -> None:

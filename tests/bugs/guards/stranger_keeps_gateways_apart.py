@@ -24,7 +24,7 @@ def case(folder: Path) -> None:
     def pester() -> None:
         while True:
             for to, name in ((0, 6), (6, 0)):
-                stranger.sendto(bytes([4, 3 if CONTROL else name]), (f"127.0.2.{to + 1}", CABLE_PORT))
+                stranger.sendto(bytes([6, 3 if CONTROL else name]), (f"127.0.2.{to + 1}", CABLE_PORT))
             time.sleep(0.05)
 
     threading.Thread(target=pester, daemon=True).start()

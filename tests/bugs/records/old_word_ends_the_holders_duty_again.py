@@ -20,7 +20,7 @@ def listen(heard: list[tuple[int, bytes]], enough: threading.Event) -> None:
         while not enough.is_set():
             packet = air.recv(2048)
             frame = Reader(packet[28:])
-            if packet[12:16] != socket.inet_aton(Mine.address(0)) or frame.word(1) & 0xF8 != 0xA8:
+            if packet[12:16] != socket.inet_aton(Mine.address(0)) or frame.word(1) & 0xF8 != 0x08:
                 continue
             _, _, to, kind, place = frame.raw(2), frame.varint(), frame.varint(), frame.word(1) // 32, frame.varint()
             message = to - 1, frame.rest()

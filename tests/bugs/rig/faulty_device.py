@@ -324,7 +324,7 @@ class Radio:
         self.serial = (self.serial + 1) % 32
         pieces = [message[at:at + 1150] for at in range(0, len(message), 1150)] or [b""]
         for index, piece in enumerate(pieces):
-            self.frame(to, bytes([0xA8 | rank]) + self.tag + varint(self.number if name is None else name)
+            self.frame(to, bytes([0x08 | rank]) + self.tag + varint(self.number if name is None else name)
                        + varint(to + 1)
                        + bytes([kind << 5 | self.serial]) + varint(32 * index + (1 if index == len(pieces) - 1 else 2))
                        + piece)
@@ -339,7 +339,7 @@ class Radio:
             except OSError:
                 continue
             head = frame.word(1)
-            if head & 0xF8 != 0xA8 or frame.raw(2) != self.tag:
+            if head & 0xF8 != 0x08 or frame.raw(2) != self.tag:
                 continue
             sender, to, (kind, serial), place = frame.varint(), frame.varint(), divmod(frame.word(1),
                                                                                        32), frame.varint()
@@ -349,7 +349,7 @@ class Radio:
             taken = place // 32 == len(pieces) and (place % 2 or len(frame.rest()) > 1)
             if taken:
                 pieces.append(frame.rest())
-            self.frame(sender, b"\xa4" + self.tag + varint(name) + varint(sender) + bytes([(head & 7) << 5 | serial])
+            self.frame(sender, b"\x04" + self.tag + varint(name) + varint(sender) + bytes([(head & 7) << 5 | serial])
                        + varint(2 * len(pieces)))
             if taken and place % 2 and kind == RECORD:
                 return b"".join(pieces)
@@ -381,7 +381,7 @@ class Cable:
         threading.Thread(target=self._greet, daemon=True).start()
 
     def send(self, to: int, topic: int, body: bytes = b"") -> None:
-        message = (b"\4" + varint(self.number) + self.boot + varint(int(time.monotonic() - self.began)) + self.echo[to]
+        message = (b"\6" + varint(self.number) + self.boot + varint(int(time.monotonic() - self.began)) + self.echo[to]
                    + varint(self.flags) + struct.pack(">H", self.edition) + b"\0\0" + bytes([topic]) + body)
         self.sent += len(message) + 8
         with contextlib.suppress(ConnectionRefusedError):
@@ -400,7 +400,7 @@ class Cable:
         while True:
             with contextlib.suppress(OSError, IndexError):
                 message = Reader(self.socket.recv(65536))
-                if message.word(1) == 4 and (sender := message.varint()) in self.keys:
+                if message.word(1) == 6 and (sender := message.varint()) in self.keys:
                     self.echo[sender] = message.raw(8) + varint(message.varint())
                     if message.raw(8) == self.boot:
                         self.heard.add(sender)

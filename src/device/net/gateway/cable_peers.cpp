@@ -7,7 +7,7 @@
 namespace meshtime::net {
 namespace {
 
-constexpr std::uint8_t kCableVersion = 4;
+constexpr std::uint8_t kCableVersion = 6;
 constexpr unsigned kArchiving = 1;
 constexpr unsigned kHasListedIssuers = 2;
 constexpr std::size_t kNextInLine = 3;
