@@ -77,8 +77,10 @@ def follows_parent(line: Line, time: Bounds) -> bool:
 class Footing:
     """A datum, and the issuer's bounds on its rulers at the reading, each with its age."""
 
-    def __init__(self, datum: Datum, rulers: dict[int, tuple[Bounds, int]], tolerated: int, notice: int) -> None:
+    def __init__(self, datum: Datum, rulers: dict[int, tuple[Bounds, int]], backed: int, tolerated: int,
+                 notice: int) -> None:
         self.datum = datum
+        self.lapse = max(datum.born, backed) + datum.term if datum.term else inf
         self.notice = notice
         self.tolerated = tolerated
         self.spare = tolerated if len(datum.members) == 4 else 0
@@ -108,7 +110,7 @@ class Footing:
                       sorted(times[member].latest for member in panel.members)[-1 - skipped]).unless_reversed()
 
     def lease(self) -> Lease | None:
-        if not (time := self.time):
+        if not (time := self.time) or time.latest > self.lapse:
             return None
         ages = {member: time.latest - line.knee for member, line in self.datum.lines.items()}
         panel = self._panel([member for member in ages if ages[member] <= FRESH],
@@ -156,14 +158,22 @@ class Evidence:
                              reading - (baseline.x if baseline else bearing.at))
         return rulers
 
+    def _own_ruler(self, datum: Datum, bearing: Bearing) -> int | None:
+        if bearing.shift is None:
+            return datum.members.index(self.issuer) if self.issuer in datum.members and not datum.is_fork else None
+        devices = [member.device for member in datum.members]
+        require(datum.is_fork and self.issuer.device in devices, "a bearing has a shift, but no member of a fork made it")
+        return devices.index(self.issuer.device)
+
     def _footing(self, datum_kind: int, bearing_kind: int, reading: int) -> Footing | None:
         datum, bearing = self.parts.get(datum_kind), self.parts.get(bearing_kind)
         if not isinstance(datum, Datum) or not isinstance(bearing, Bearing):
             return None
         rulers = self._rulers(bearing, False, reading)
-        if self.issuer in datum.members:
-            rulers[datum.members.index(self.issuer)] = (Bounds(reading, reading + self.terms.tick_ns), 0)
-        return Footing(datum, rulers, self.terms.tolerated_faults, self.notice)
+        if (own := self._own_ruler(datum, bearing)) is not None:
+            ruler = reading + (bearing.shift or 0)
+            rulers[own] = (Bounds(ruler, ruler + self.terms.tick_ns), 0)
+        return Footing(datum, rulers, bearing.backed, self.terms.tolerated_faults, self.notice)
 
     def _truth(self, reading: int) -> Bounds | None:
         bearing = self.parts.get(TRUE_BEARING)

@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from .entry import Entry, Stamp
-from .parts import GROUP_DATUM, WHOLE_NAMES, Opener
+from .parts import GROUP_DATUM, LATER, WHOLE_NAMES, Opener
 from .roster import Roster
 from .wire import Refused
 
@@ -16,8 +16,8 @@ def group_text(group: int) -> str:
 def _group_in(part: bytes, roster: Roster, version: int) -> int:
     """Evidence that cannot be opened names nothing. It is refused when its stamp is checked."""
     with suppress(Refused):
-        if part[:1] == bytes([GROUP_DATUM + WHOLE_NAMES]):
-            return Opener(part[1:], roster, version).datum(whole_names=True).group
+        if part and part[0] - GROUP_DATUM in (WHOLE_NAMES, LATER):
+            return Opener(part[1:], roster, version).datum(whole_names=True, later=part[0] == GROUP_DATUM + LATER).group
     return 0
 
 

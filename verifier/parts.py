@@ -9,8 +9,10 @@ from .wire import MAX_COUNTER, SECOND, Bounds, Reader, Refused, Start, require
 
 GROUP_DATUM, OTHER_DATUM, GROUP_BEARING, OTHER_BEARING, TRUE_BEARING, MARK = range(0x20, 0x26)
 SEAM = 0x28
-WHOLE_NAMES = 6
-"""What 0.5 adds to the kind of a datum."""
+WHOLE_NAMES, LATER = 6, 9
+"""What 0.5 adds to the kind of a datum, and what 0.7 adds to that of a datum or a bearing with its fields."""
+HAS_PARENT, IS_FORK, HAS_GUARDS = 1, 16, 32
+HAS_BACKED, HAS_SHIFT = 1, 2
 EXACT, GRANTED, ANCHORED_BEFORE, ANCHORED = 1, 2, 4, 8
 ENDS, UNANCHORED, ENDED, AFTER_PARENT = 1, 2, 4, 8
 ONE_FAULT_WINDOW = 58 * SECOND
@@ -45,12 +47,17 @@ class Datum(NamedTuple):
     members: list[Start]
     lines: dict[int, Line]
     parent: int
+    born: int
+    is_fork: bool
+    term: int | None
 
 
 class Bearing(NamedTuple):
     at: int
     bounds: dict[int, Bounds]
     baselines: dict[int, Sample]
+    backed: int
+    shift: int | None
 
 
 class Opener(Reader):
@@ -68,8 +75,12 @@ class Opener(Reader):
             part = self.datum(whole_names=False)
         elif kind - WHOLE_NAMES in (GROUP_DATUM, OTHER_DATUM):
             kind, part = kind - WHOLE_NAMES, self.datum(whole_names=True)
+        elif kind - LATER in (GROUP_DATUM, OTHER_DATUM):
+            kind, part = kind - LATER, self.datum(whole_names=True, later=True)
         elif kind in (GROUP_BEARING, OTHER_BEARING, TRUE_BEARING):
-            part = self.bearing()
+            part = self.bearing(0, None)
+        elif kind - LATER in (GROUP_BEARING, OTHER_BEARING):
+            kind, part = kind - LATER, self.later_bearing()
         elif kind == MARK:
             part = Sample(self.z(MAX_COUNTER), self.bounds())
         elif kind == SEAM:
@@ -83,25 +94,45 @@ class Opener(Reader):
     def seconds(self) -> int:
         return self.z(NEARBY // SECOND) * SECOND
 
-    def datum(self, whole_names: bool) -> Datum:
+    def datum(self, whole_names: bool, later: bool = False) -> Datum:
         first = self.place
-        count, has_parent = divmod(self.v(9), 2)
-        members = [Start(self.v(MAX_DEVICES), self.u(64)) for _ in range(count)]
+        head = self.v(63)
+        count, has_parent, is_fork = head % IS_FORK // 2, head & HAS_PARENT, bool(head & IS_FORK)
+        require(count <= 4 and later == (head >= IS_FORK) and (has_parent or not is_fork), "a datum is malformed")
+        members = [Start(self.v(MAX_DEVICES), 0 if is_fork else self.u(64)) for _ in range(count)]
         devices = [member.device for member in members]
-        require(count > self.roster.terms.tolerated_faults and devices == sorted(set(devices))
-                and all(self.roster.device(device, self.version).fixed for device in devices),
+        require(count > self.roster.terms.tolerated_faults and self.are_fixed_and_rising(devices),
                 "a datum's members are not enough fixed devices, in order")
         require(self.v() == self.roster.era(self.version), "a datum is of another era")
         born = self.v(2**61 // SECOND) * SECOND
         parent = self.u(128 if whole_names else 64) if has_parent else 0
         require(not has_parent or parent, "a datum's parent has no name")
         self.u(32), self.v(2**32 - 1), self.u(8)  # map, generation, reach
+        if is_fork:
+            self.skip_fork(count)
+        term = self.term_after_guards(devices) if head & HAS_GUARDS else None
         if whole_names:
             digest = sha256(b"meshtime group" + self.roster.era_name(self.version) + self.since(first)).digest()
             group = int.from_bytes(digest[:16], "big") | 1 << 64 | 1
         else:
             group = int.from_bytes(sha256(b"meshtime charter" + self.since(first)).digest()[:8], "big") | 1
-        return Datum(group, members, {member: self.line(born) for member in self.mask(count)}, parent)
+        return Datum(group, members, {member: self.line(born) for member in self.mask(count)}, parent, born, is_fork,
+                     term)
+
+    def are_fixed_and_rising(self, devices: list[int]) -> bool:
+        return devices == sorted(set(devices)) and all(self.roster.device(each, self.version).fixed for each in devices)
+
+    def skip_fork(self, members: int) -> None:
+        """How its first lines were drawn. The evidence holds the lines themselves."""
+        self.v(50), self.v(NEARBY // 1000), self.v(1000), self.v(3)  # ago, error, notice, flags
+        for _ in range(members):
+            self.z(4000)
+
+    def term_after_guards(self, members: list[int]) -> int:
+        guards, term = [self.v(MAX_DEVICES) for _ in range(5)], self.v(62) * SECOND
+        require(len(members) == 4 and self.are_fixed_and_rising(guards) and set(guards).isdisjoint(members) and term,
+                "a datum's guards are not five more fixed devices, in order, with a term")
+        return term
 
     def grant(self, knee: int) -> Grant:
         flags = self.v(14)
@@ -133,8 +164,14 @@ class Opener(Reader):
         require(bounds.valid(), "a bearing's bounds are out of range")
         return bounds
 
-    def bearing(self) -> Bearing:
-        bearing = Bearing(self.z(MAX_COUNTER), {}, {})
+    def later_bearing(self) -> Bearing:
+        flags = self.v(HAS_BACKED | HAS_SHIFT)
+        backed = self.v(2**61 // SECOND) * SECOND if flags & HAS_BACKED else 0
+        require(flags and (backed or not flags & HAS_BACKED), "a bearing flags nothing")
+        return self.bearing(backed, self.z(MAX_COUNTER) if flags & HAS_SHIFT else None)
+
+    def bearing(self, backed: int, shift: int | None) -> Bearing:
+        bearing = Bearing(self.z(MAX_COUNTER), {}, {}, backed, shift)
         bits = self.mask(8)
         require(all(bit - 4 in bits for bit in bits if bit >= 4), "a bearing has a baseline with no bounds")
         width = age = 0

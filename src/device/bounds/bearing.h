@@ -29,6 +29,8 @@ struct Bearing {
   RulerBounds bounds;
   Samples baselines;
   Ageing ageing;
+  std::optional<Nanos> shift;  ///< In a fork, what its own ruler reads more than the counter.
+  MeshTime backed;             ///< The last whole second at which it knows that the datum was backed, or 0.
 
   // These only explain it.
   std::vector<Voucher> vouchers;
@@ -37,7 +39,7 @@ struct Bearing {
 
   /// What may be used of it at that reading.
   [[nodiscard]] Surveyed aged(Counter reading) const {
-    return Surveyed{at, bounds, baselines, own, freedom}.aged(ageing, reading.ns);
+    return Surveyed{at, bounds, baselines, own, freedom, shift.value_or(0)}.aged(ageing, reading.ns);
   }
   /// Bounds on the rulers whenever the counter reads this.
   [[nodiscard]] RulerBounds at_reading(Counter reading) const {

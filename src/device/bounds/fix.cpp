@@ -64,7 +64,7 @@ RulerBounds project_rulers(const Surveyed& surveyed, Interval<Nanos> counter) {
   RulerBounds projected;
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
     if (r == surveyed.own) {
-      projected[r] = counter;
+      projected[r] = {counter.earliest + surveyed.shift, counter.latest + surveyed.shift};
     } else if (const auto& known = surveyed.bounds[r]) {
       const Sample sample{surveyed.at, *known};
       projected[r] = {project(Side::lower, sample, surveyed.baselines[r], counter.earliest, surveyed.freedom),

@@ -37,8 +37,9 @@ struct Surveyed {
   Nanos at;
   RulerBounds bounds;
   Samples baselines;
-  std::optional<std::size_t> own;  ///< The ruler that is the counter itself.
+  std::optional<std::size_t> own;  ///< The ruler that is the counter itself,
   Freedom freedom;
+  Nanos shift = 0;  ///< and what it reads more than that.
 
   [[nodiscard]] Surveyed aged(const Ageing& ageing, Nanos counter) && {
     ageing.apply(at, bounds, baselines, freedom, counter);

@@ -251,9 +251,14 @@ std::optional<Band> Footing::band(Interval<Counter> span) const {
   return best;
 }
 
+MeshTime Footing::lapse() const {
+  const Charter& charter = datum->charter;
+  return charter.guarded() ? std::max(charter.born, bearing->backed) + charter.term : MeshTime::never();
+}
+
 LeaseState Footing::lease(Interval<MeshTime> time) const {
   const auto panel = panel_of(*this, time.latest);
-  if (!panel) return {};
+  if (!panel || time.latest > lapse()) return {};
   Lowest<Nanos, 3> margins(kNoMargin);
   for (std::size_t m = 0; m < kMaxMembers; ++m) {
     if (const auto& line = datum->lines[m]; line && panel->has(m)) margins.add(margin_by(*line, time));

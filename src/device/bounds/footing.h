@@ -70,6 +70,8 @@ struct Footing {
   [[nodiscard]] std::optional<Interval<MeshTime>> time(Counter reading) const;
   /// Group time throughout a span, for as much of it as the lines bound and by a cone after that.
   [[nodiscard]] std::optional<Band> band(Interval<Counter> span) const;
+  /// The time at which any lease lapses, unless the datum is backed again.
+  [[nodiscard]] MeshTime lapse() const;
   [[nodiscard]] LeaseState lease(Interval<MeshTime> time) const;
   /// Whether no anchor will be admitted before `time.latest`.
   [[nodiscard]] bool promises_no_anchor(Interval<MeshTime> time) const;

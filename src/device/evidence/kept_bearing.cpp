@@ -53,7 +53,8 @@ struct Unpacker {
 template <class Coder, class AnyBearing>
 void code(Coder& coder, AnyBearing& bearing) {
   // This stops compiling when a field is added.
-  auto& [rules, freedom, own, at, bounds, baselines, ageing, vouchers, left_out, own_feed] = bearing;
+  auto& [rules, freedom, own, at, bounds, baselines, ageing, shift, backed, vouchers, left_out, own_feed] =
+      bearing;
   auto& [since, whole_until, younger, slip] = ageing;
   for (auto* field :
        {&freedom.slope_ppb, &freedom.shock_ppb, &freedom.wander_ppb_s, &at, &slip.ahead, &slip.behind})
@@ -61,6 +62,8 @@ void code(Coder& coder, AnyBearing& bearing) {
   coder.number(since, word(at));
   coder.number(whole_until, word(at));
   if (auto* ruler = coder.present(own)) coder.number(*ruler);
+  if (auto* span = coder.present(shift)) coder.number(*span);
+  coder.number(backed.ns);
   if (auto* span = coder.present(own_feed)) coder.number(*span);
   Sample last{at};
   for (std::size_t r = 0; r < kMaxMembers; ++r) {

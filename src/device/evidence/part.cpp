@@ -8,7 +8,8 @@ namespace {
 
 // The first byte: the format's version, then the kind, to which a role is added.
 constexpr std::uint8_t kHalfNamedDatum = kFirstPartKind, kBearing = 0x22, kMark = 0x25, kDatum = 0x26,
-                       kSeam = 0x28;
+                       kSeam = 0x28, kLaterDatum = 0x29, kLaterBearing = 0x2B;
+enum BearingFlag : unsigned { kHasBacked = 1, kHasShift = 2 };
 constexpr std::size_t kMaxNeighboursNamed = 64;
 constexpr unsigned kAllRulers = (1U << kMaxMembers) - 1;
 
@@ -30,10 +31,21 @@ PartPtr hold(Content content) {
   return std::make_shared<const Part>(Part{std::move(content)});
 }
 
-/// Absent unless `kind` is that of a datum.
-std::optional<Names> names_in(std::uint8_t kind) {
-  if ((kind & ~1U) == kDatum) return Names::whole;
-  return (kind & ~1U) == kHalfNamedDatum ? std::optional(Names::halves) : std::nullopt;
+/// The role that a part's first byte adds to one of these kinds, each of which has two.
+std::optional<Role> role_in(std::uint8_t first, std::initializer_list<std::uint8_t> kinds) {
+  for (const std::uint8_t kind : kinds) {
+    if (first == kind || first == kind + 1) return static_cast<Role>(first - kind);
+  }
+  return std::nullopt;
+}
+
+std::optional<Role> datum_role(std::uint8_t first) {
+  return role_in(first, {kHalfNamedDatum, kDatum, kLaterDatum});
+}
+
+/// What 0.6 cannot read has a kind that it does not know, so that it says so.
+std::uint8_t kind_for(const Charter& charter) {
+  return charter.fork || charter.guarded() ? kLaterDatum : kDatum;
 }
 
 /// What 0.2 to 0.4 called the group with this charter.
@@ -44,7 +56,8 @@ GroupId half_name(ByteView charter, const Scheme& scheme) {
   return name_from(scheme.digest(out.view())).high | 1U;
 }
 
-Checked<PartPtr> open_datum(Reader& in, Role role, Names names, const Roster& roster) {
+Checked<PartPtr> open_datum(Reader& in, std::uint8_t kind, Role role, const Roster& roster) {
+  const Names names = kind < kDatum ? Names::halves : Names::whole;
   const ByteView start = in.rest();
   Datum datum{.charter = read_charter(in, names)};
   datum.group = names == Names::whole
@@ -57,14 +70,19 @@ Checked<PartPtr> open_datum(Reader& in, Role role, Names names, const Roster& ro
     if (in.ok() && !well_formed(line, roster.rules().ratings))
       return Problem("a member's line breaks the limits on lines");
   }
-  if (!in.done()) return Problem("a datum is malformed");
+  if (!in.done() || (kind >= kLaterDatum) != (kind_for(datum.charter) == kLaterDatum))
+    return Problem("a datum is malformed");
   if (!large_enough(datum.size(), roster.rules().tolerated_faults))
     return Problem("a datum has too few members");
   if (datum.charter.era != roster.era().number) return Problem("a datum is of another era");
-  for (const Member& member : datum.charter.members) {
-    const auto entry = roster.entry(member.device);
-    if (!entry || entry->vehicle) return Problem("a member of a datum is not a fixed device of the mine");
-  }
+  const auto is_fixed = [&](DeviceId device) {
+    const auto entry = roster.entry(device);
+    return entry && !entry->vehicle;
+  };
+  if (!std::ranges::all_of(datum.charter.members, is_fixed, &Member::device))
+    return Problem("a member of a datum is not a fixed device of the mine");
+  if (!std::ranges::all_of(datum.charter.guards, is_fixed))
+    return Problem("a guard of a datum is not a fixed device of the mine");
   return hold(DatumPart{role, std::make_shared<const Datum>(std::move(datum))});
 }
 
@@ -76,8 +94,23 @@ Interval<Nanos> checked(Reader& in, Nanos earliest, Nanos width) {
   return {};
 }
 
-Checked<PartPtr> open_bearing(Reader& in, Role role, const Roster& roster) {
-  Bearing bearing{.rules = roster.rules(), .at = in.zigzag(kMaxCounter)};
+unsigned later_flags(const Bearing& bearing) {
+  return flag_if(bearing.backed != MeshTime{}, kHasBacked) | flag_if(bearing.shift.has_value(), kHasShift);
+}
+
+/// What the later kind of bearing has before the rest. Each field that it flags says something.
+Bearing read_later_fields(Reader& in) {
+  Bearing bearing;
+  const std::uint64_t flags = in.varint(kHasBacked | kHasShift);
+  if ((flags & kHasBacked) != 0) bearing.backed.ns = in.natural(kMaxSeconds) * kSecond;
+  if ((flags & kHasShift) != 0) bearing.shift = in.zigzag(kMaxCounter);
+  if (flags == 0 || flags != later_flags(bearing)) in.fail();
+  return bearing;
+}
+
+Checked<PartPtr> open_bearing(Reader& in, Role role, Bearing bearing, const Roster& roster) {
+  bearing.rules = roster.rules();
+  bearing.at = in.zigzag(kMaxCounter);
   const std::uint64_t masks = in.varint(kAllRulers << kMaxMembers | kAllRulers);
   Nanos width = 0;
   Nanos age = 0;
@@ -120,7 +153,7 @@ Checked<PartPtr> open_mark(Reader& in) {
 }  // namespace
 
 Bytes encode_part(Role role, const Datum& datum) {
-  Writer out = begin_part(kDatum, role);
+  Writer out = begin_part(kind_for(datum.charter), role);
   write(out, datum.charter);
   out.varint(mask_of(datum.lines));
   for (const auto& line : datum.lines) {
@@ -131,7 +164,11 @@ Bytes encode_part(Role role, const Datum& datum) {
 
 // Rulers have much the same width and the same baseline, so each is written from the last.
 Bytes encode_part(Role role, const Bearing& bearing) {
-  Writer out = begin_part(kBearing, role);
+  const unsigned flags = later_flags(bearing);
+  Writer out = begin_part(flags != 0 ? kLaterBearing : kBearing, role);
+  if (flags != 0) out.varint(flags);
+  if ((flags & kHasBacked) != 0) out.natural(bearing.backed.ns / kSecond);
+  if (bearing.shift) out.zigzag(*bearing.shift);
   out.zigzag(bearing.at);
   out.varint((mask_of(bearing.baselines) & mask_of(bearing.bounds)) << kMaxMembers | mask_of(bearing.bounds));
   Nanos width = 0;
@@ -183,22 +220,24 @@ Seam seam_in(ByteView part) {
 }
 
 bool is_common_part(ByteView part) {
-  return v1::is_certificate(part) || (!part.empty() && names_in(part[0]));
+  return v1::is_certificate(part) || (!part.empty() && datum_role(part[0]));
 }
 
 GroupId group_in(ByteView part, const Roster& roster) {
   Reader in(part);
-  return in.byte() == kDatum ? group_of(read_charter(in), roster) : 0;
+  return role_in(in.byte(), {kDatum, kLaterDatum}) == Role::group ? group_of(read_charter(in), roster) : 0;
 }
 
 Checked<PartPtr> read_part(ByteView bytes, const Roster& roster) {
   Reader in(bytes);
   const std::uint8_t kind = in.byte();
   if (const Seam seam = seam_in(bytes); seam != Seam{}) return hold(seam);
-  if (const auto names = names_in(kind)) return open_datum(in, static_cast<Role>(kind % 2), *names, roster);
+  if (const auto role = datum_role(kind)) return open_datum(in, kind, *role, roster);
+  if (const auto role = role_in(kind, {kLaterBearing}))
+    return open_bearing(in, *role, read_later_fields(in), roster);
   if (kind < kBearing || kind > kMark)
     return Problem("a part of the evidence is of an unknown kind or version");
-  return kind < kMark ? open_bearing(in, static_cast<Role>(kind - kBearing), roster) : open_mark(in);
+  return kind < kMark ? open_bearing(in, static_cast<Role>(kind - kBearing), {}, roster) : open_mark(in);
 }
 
 Checked<Grounds> sort_parts(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
@@ -231,7 +270,11 @@ Checked<Grounds> sort_parts(std::span<const PartPtr> parts, const Reading& readi
     }
     Bearing bearing = held->bearing;
     bearing.freedom = view.freedom();
-    bearing.own = view.own_ruler();
+    // A fork's member has a ruler of its own only while it holds the shift.
+    const bool forked = view.charter && view.charter->fork;
+    if (view.charter && (bearing.shift || !forked)) bearing.own = view.charter->index_of(view.self);
+    if (bearing.shift && !(forked && bearing.own))
+      return Problem("a bearing has a shift, but its device is no member of a fork");
     set_once(held->role == Role::truth ? grounds.truth : footing(held->role).bearing,
              std::make_shared<const Bearing>(std::move(bearing)));
   }

@@ -54,6 +54,7 @@ const Content* content_of(const PartPtr& part) {
 
 /// The coarsest grid that the part lies on, if any.
 std::optional<unsigned> grain_of(const BearingPart& part, const Bytes& bytes, const Roster& roster) {
+  if (part.bearing.shift || part.bearing.backed != MeshTime{}) return std::nullopt;
   std::uint64_t edges = 1U << kCoarsestGrain;
   for (const auto& bounds : part.bearing.bounds) {
     if (bounds)

@@ -10,6 +10,9 @@ constexpr Nanos kMaxAge = Nanos{1} << 57U;
 constexpr int kMostLaterFields = 8;
 constexpr Nanos kNearby = Nanos{1} << 50U;
 
+// The number of members lies between the first of these and the rest.
+enum CharterFlag : unsigned { kHasParent = 1, kMemberUnit = 2, kIsFork = 16, kHasGuards = 32 };
+enum ForkFlag : unsigned { kForkAnchored = 1, kForkOnTruth = 2 };
 enum BoundFlag : unsigned { kExact = 1, kGranted = 2, kAnchoredBefore = 4, kAnchored = 8 };
 enum OtherFlag : unsigned {
   kMineWide = 1,
@@ -49,19 +52,53 @@ Bytes read_later_fields(Reader& in) {
   return fields.take();
 }
 
+void write_fork(Writer& out, const Fork& fork, std::size_t members) {
+  out.natural(fork.ago / kSecond);
+  out.natural(fork.error / kMicrosecond);
+  out.natural(fork.notice_ppb / kPpm);
+  out.varint(flag_if(fork.anchored, kForkAnchored) | flag_if(fork.on_truth, kForkOnTruth));
+  for (std::size_t m = 0; m < members; ++m) out.zigzag(fork.slopes_ppb[m] / Fork::kSlopeUnitPpb);
+}
+
+Fork read_fork(Reader& in, std::size_t members) {
+  Fork fork{.ago = in.natural(Fork::kLongestAgo / kSecond) * kSecond,
+            .error = in.natural(kNearby / kMicrosecond) * kMicrosecond,
+            .notice_ppb = in.natural(kMaxRatePpb / kPpm) * kPpm};
+  const std::uint64_t flags = in.varint(kForkAnchored | kForkOnTruth);
+  fork.anchored = (flags & kForkAnchored) != 0;
+  fork.on_truth = (flags & kForkOnTruth) != 0;
+  for (std::size_t m = 0; m < members; ++m)
+    fork.slopes_ppb[m] = in.zigzag(kMaxRatePpb / Fork::kSlopeUnitPpb) * Fork::kSlopeUnitPpb;
+  return fork;
+}
+
+void read_guards(Reader& in, Charter& charter) {
+  while (charter.guards.size() < kGuards) {
+    const auto guard = static_cast<DeviceId>(in.varint(kMaxDevices));
+    if ((charter.guarded() && guard <= charter.guards.back()) ||
+        std::ranges::count(charter.members, guard, &Member::device) != 0)
+      in.fail();
+    charter.guards.push_back(guard);
+  }
+  charter.term = in.natural(kLongestTerm / kSecond) * kSecond;
+  if (charter.term == 0 || charter.members.size() != kMaxMembers) in.fail();
+}
+
 }  // namespace
 
 std::optional<std::size_t> Charter::index_of(const Member& member) const {
-  const auto found = std::find(members.begin(), members.end(), member);
-  if (found == members.end()) return std::nullopt;
-  return static_cast<std::size_t>(found - members.begin());
+  for (std::size_t m = 0; m < members.size(); ++m) {
+    if (is_member(m, member)) return m;
+  }
+  return std::nullopt;
 }
 
 void write(Writer& out, const Charter& charter) {
-  out.varint(charter.members.size() * 2 + (charter.parent != 0 ? 1 : 0));
+  out.varint(charter.members.size() * kMemberUnit | flag_if(charter.parent != 0, kHasParent) |
+             flag_if(charter.fork.has_value(), kIsFork) | flag_if(charter.guarded(), kHasGuards));
   for (const Member& member : charter.members) {
     out.varint(member.device);
-    out.word(member.boot);
+    if (!charter.fork) out.word(member.boot);
   }
   out.varint(charter.era);
   out.natural(charter.born.ns / kSecond);
@@ -69,24 +106,33 @@ void write(Writer& out, const Charter& charter) {
   out.word(charter.map);
   out.natural(charter.generation);
   out.byte(charter.reach);
+  if (charter.fork) write_fork(out, *charter.fork, charter.members.size());
+  for (const DeviceId guard : charter.guards) out.varint(guard);
+  if (charter.guarded()) out.natural(charter.term / kSecond);
 }
 
 Charter read_charter(Reader& in, Names names) {
   Charter charter;
-  const std::uint64_t head = in.varint(2 * kMaxMembers + 1);
-  charter.members.resize(head / 2);
-  if (charter.members.empty()) in.fail();
+  const std::uint64_t head = in.varint(2 * kHasGuards - 1);
+  const std::size_t count = head % kIsFork / kMemberUnit;
+  const bool is_fork = (head & kIsFork) != 0;
+  const bool has_parent = (head & kHasParent) != 0;
+  if (count == 0 || count > kMaxMembers || (is_fork && !has_parent)) in.fail();
+  charter.members.resize(std::min(count, kMaxMembers));
   for (std::size_t m = 0; m < charter.members.size(); ++m) {
-    charter.members[m] = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)), .boot = in.word<BootId>()};
+    charter.members[m] = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)),
+                          .boot = is_fork ? 0 : in.word<BootId>()};
     if (m > 0 && charter.members[m].device <= charter.members[m - 1].device) in.fail();
   }
   charter.era = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   charter.born.ns = in.natural(kMaxSeconds) * kSecond;
-  if (head % 2 != 0) charter.parent = names == Names::whole ? read_name(in) : in.word<std::uint64_t>();
-  if (head % 2 != 0 && charter.parent == 0) in.fail();
+  if (has_parent) charter.parent = names == Names::whole ? read_name(in) : in.word<std::uint64_t>();
+  if (has_parent && charter.parent == 0) in.fail();
   charter.map = in.word<std::uint32_t>();
   charter.generation = in.natural(UINT32_MAX);
   charter.reach = in.byte();
+  if (is_fork) charter.fork = read_fork(in, charter.members.size());
+  if ((head & kHasGuards) != 0) read_guards(in, charter);
   return charter;
 }
 

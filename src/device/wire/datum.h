@@ -17,16 +17,44 @@ inline constexpr std::int64_t kMaxTurnPpb = std::int64_t{1} << 40U;
 /// Times in charters, lines and votes are whole seconds, but for measured ones.
 inline constexpr std::int64_t kMaxSeconds = kMaxTime / kSecond / 2;
 
+/// A datum has this many guards, or none. They and its members are the seats of its council.
+inline constexpr std::size_t kGuards = 5;
+inline constexpr Nanos kLongestTerm = 62 * kSecond;
+
+/// How a successor carries on its parent's time. Each ruler is then a member's counter plus a constant, and
+/// the first lines follow from this.
+struct Fork {
+  static constexpr Nanos kLongestAgo = 50 * kSecond;
+  static constexpr std::int64_t kSlopeUnitPpb = 250;
+
+  Nanos ago = 0;                ///< Whole seconds. So long before the birth, the first lines...
+  Nanos error = 0;              ///< ...were within this of the parent's time. Whole microseconds.
+  std::int64_t notice_ppb = 0;  ///< Whole ppm.
+  bool anchored = false;
+  bool on_truth = false;
+  std::array<std::int64_t, kMaxMembers> slopes_ppb{};  ///< 0 past the last member.
+  friend bool operator==(const Fork&, const Fork&) = default;
+};
+
 /// What never changes in a group. Its digest is the group's name.
 struct Charter {
-  std::vector<Member> members;  ///< One to `kMaxMembers` mutual neighbours, in order of device.
+  /// One to `kMaxMembers` mutual neighbours, in order of device. A fork leaves their boots at 0.
+  std::vector<Member> members;
   std::uint32_t era = 0;
   MeshTime born;
   GroupId parent = 0;           ///< The group that its founder followed, or 0.
   std::uint32_t map = 0;        ///< Names the landmark map, which an heir or a successor inherits.
   std::int64_t generation = 0;  ///< For an heir or a successor, one more than its parent's. Otherwise 0.
   std::uint8_t reach = kUnknownReach;
+  std::optional<Fork> fork;      ///< Only with a parent.
+  std::vector<DeviceId> guards;  ///< Rising, and only beside a full datum.
+  Nanos term = 0;                ///< With guards, a lease counts for this long after the last backing.
 
+  [[nodiscard]] bool guarded() const { return !guards.empty(); }
+  /// In a fork, any start of the member's device passes.
+  [[nodiscard]] bool is_member(std::size_t index, const Member& member) const {
+    return fork ? members[index].device == member.device : members[index] == member;
+  }
   [[nodiscard]] std::optional<std::size_t> index_of(const Member& member) const;
   friend bool operator==(const Charter&, const Charter&) = default;
 };

@@ -72,6 +72,7 @@ std::optional<Bytes> shifted(const Bytes& bytes, Nanos shift, const Roster& rost
   if (held == nullptr) return bytes;
   Bearing bearing = held->bearing;
   bearing.at += shift;
+  if (bearing.shift) *bearing.shift -= shift;
   for (auto& baseline : bearing.baselines) {
     if (baseline) baseline->x += shift;
   }

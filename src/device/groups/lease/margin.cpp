@@ -48,7 +48,8 @@ Nanos vote_gap(const MineRules& rules) {
 
 Bearing as_of(const Bearing& bearing, Counter now) {
   const Surveyed usable = bearing.aged(now);
-  return {bearing.rules, bearing.freedom, bearing.own, bearing.at, usable.bounds, usable.baselines};
+  return {bearing.rules,    bearing.freedom, bearing.own,   bearing.at,    usable.bounds,
+          usable.baselines, Ageing{},        bearing.shift, bearing.backed};
 }
 
 std::optional<Band> course_until(const Footing& group, Counter now, Counter ends) {
