@@ -20,6 +20,7 @@ class NoAir final : public Air {
   void seek(std::vector<DeviceId> /*devices*/) override {}
   [[nodiscard]] std::span<const RadioPeer> peers() const override { return {}; }
   [[nodiscard]] bool can_call(DeviceId /*gateway*/) const override { return false; }
+  [[nodiscard]] Nanos delay(Priority /*priority*/) const override { return 0; }
   [[nodiscard]] bool is_in_a_crowd() const override { return false; }
   [[nodiscard]] std::size_t frame_payload() const override { return 0; }
   [[nodiscard]] Nanos hop_time(std::size_t /*bytes*/) const override { return 0; }

@@ -93,6 +93,14 @@ class Air {
   [[nodiscard]] virtual Nanos hop_time(std::size_t bytes) const = 0;
   /// The time between two beacons of a device.
   [[nodiscard]] virtual Nanos beacon_period() const = 0;
+
+  /// The one signal of congestion: how long messages of that class have lately taken from `send` to their
+  /// neighbours, or have waited so far. It fades while nothing is sent. A lost neighbour does not add to it.
+  [[nodiscard]] virtual Nanos delay(Priority priority) const = 0;
+  /// Whether that is several times what it is on free air. What can wait should then not be sent.
+  [[nodiscard]] bool is_congested(Priority priority) const {
+    return delay(priority) > (is_low(priority) ? 3 * beacon_period() : beacon_period() * 3 / 4);
+  }
 };
 
 // The device calls each user of the air with:

@@ -47,6 +47,9 @@ class Mac final : public Air {
   [[nodiscard]] std::size_t frame_payload() const override;
   [[nodiscard]] Nanos hop_time(std::size_t bytes) const override;
   [[nodiscard]] Nanos beacon_period() const override { return context_.pace.period; }
+  [[nodiscard]] Nanos delay(Priority priority) const override {
+    return outbox_.delay(priority, table_, clock_.now());
+  }
 
   /// Takes each beacon, and then the device's turns as they now stand.
   void send_beacon(OutgoingBeacon beacon, Uptime ready);

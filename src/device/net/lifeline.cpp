@@ -38,7 +38,8 @@ void Lifeline::send_answer(std::optional<DeviceId> to, const Route& route) {
   (void)context_.air.send({MessageKind::uplink, Priority::alarms, to, std::move(body)});
 }
 
-void Lifeline::call() {
+void Lifeline::call(bool seems_open) {
+  if (seems_open && (context_.air.is_congested(Priority::stamps) || context_.air.is_congested(Priority::exposed))) return;
   // A new call could gain on the last, and be taken for that one.
   call_at_ = context_.now < next_call_ ? context_.now : std::max(context_.now, next_call_ + kCallsApart / 8);
 }

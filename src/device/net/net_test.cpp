@@ -3,6 +3,7 @@
 #include "device/net/forwarder.h"
 #include "device/net/health/health_wave.h"
 #include "device/net/health/reports.h"
+#include "device/net/lifeline.h"
 #include "device/net/test_whole_air.h"
 #include "device/roster/test_mine.h"
 
@@ -127,6 +128,19 @@ TEST_F(Relay, AHopThatIsSlowMarksRequestsThoughNoneQueue) {
     take_from_3(2, 100);
     EXPECT_EQ(deliver(1, true).at(0).crowded, took > kSecond);
   }
+}
+
+TEST_F(Relay, AnAlarmThatIsLateOnSlowAirCallsOnlyIfItsWayIsShut) {
+  const auto calls = [&](Nanos hop, bool seems_open) {
+    air.delays.fill(hop);
+    Lifeline lifeline{context, routes, surroundings, [] { return false; }};
+    lifeline.call(seems_open);
+    lifeline.run();
+    return !std::exchange(air.waiting, {}).empty();
+  };
+  EXPECT_FALSE(calls(kSecond, true));
+  EXPECT_TRUE(calls(kSecond, false));
+  EXPECT_TRUE(calls(kSecond / 10, true));
 }
 
 TEST_F(Relay, RecordsFromFarOffGoBeforeItsOwnButNotForEver) {

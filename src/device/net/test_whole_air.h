@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <list>
 #include <vector>
@@ -44,11 +45,15 @@ class WholeAir final : public Air {
     return kMillisecond + static_cast<Nanos>(bytes) * byte_time;
   }
   [[nodiscard]] Nanos beacon_period() const override { return kSecond / 2; }
+  [[nodiscard]] Nanos delay(Priority priority) const override {
+    return delays.at(static_cast<std::size_t>(priority));
+  }
 
   std::list<Waiting> waiting;  ///< The highest class first.
   std::vector<RadioPeer> heard;
   std::optional<DeviceId> overheard;
   std::vector<DeviceId> sought;
+  std::array<Nanos, kPriorities> delays{};
   std::size_t payload = 1000;
   Nanos byte_time = kMicrosecond;
 };
