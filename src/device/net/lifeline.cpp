@@ -39,7 +39,9 @@ void Lifeline::send_answer(std::optional<DeviceId> to, const Route& route) {
 }
 
 void Lifeline::call(bool seems_open) {
-  if (seems_open && (context_.air.is_congested(Priority::stamps) || context_.air.is_congested(Priority::exposed))) return;
+  if (seems_open &&
+      (context_.air.is_congested(Priority::stamps) || context_.air.is_congested(Priority::exposed)))
+    return;
   // A new call could gain on the last, and be taken for that one.
   call_at_ = context_.now < next_call_ ? context_.now : std::max(context_.now, next_call_ + kCallsApart / 8);
 }

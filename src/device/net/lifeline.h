@@ -27,8 +27,8 @@ class Lifeline {
         surroundings_(surroundings),
         is_archiving_(std::move(is_archiving)) {}
 
-  /// An alarm of this device's has had no answer. On congested air that is no sign of a lost gateway, and a call
-  /// would only make all later. So none is made there while the way `seems_open`.
+  /// An alarm of this device's has had no answer. On congested air that is no sign of a lost gateway, and a
+  /// call would only make all later. So none is made there while the way `seems_open`.
   void call(bool seems_open);
   void on_call(DeviceId from, Wish wish);
   /// This gateway's archive has refused an alarm, so for a while calls pass it by.
