@@ -227,6 +227,7 @@ Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
   figures["holdover_s"] = holdover_seconds(index);
   add_costs(outcome, figures);
   add_power(outcome, figures);
+  add_kinds(index, figures);
   add_faults(index, figures);
   return figures;
 }

@@ -30,6 +30,8 @@ inline double ratio(double part, double whole) { return whole > 0 ? part / whole
 void add_journeys(const Index& index, Figures& figures);
 /// Of the first cut after `settle_s`. Adds nothing without one.
 void add_accident(const Index& index, const std::vector<Moment>& timeline, Figures& figures);
+/// The main figures again, of vehicles and of fixed devices apart. Adds nothing without vehicles.
+void add_kinds(const Index& index, Figures& figures);
 /// Adds nothing without battery devices.
 void add_power(const Outcome& outcome, Figures& figures);
 

@@ -68,6 +68,22 @@ TEST(Figures, AStampThatWasNotIssuedIsInfinitelyWideAndSlow) {
   EXPECT_TRUE(goal(run, "stamps not issued").missed());
 }
 
+TEST(Figures, VehiclesAreToldApartFromFixedDevices) {
+  Outcome run = calm_run();
+  EXPECT_FALSE(Analysis(run).figures.contains("vehicle_tight_share"));
+  run.setup.sites[9].vehicle = true;
+  during(run, 20, 110, [](Observation& seen) { place(seen, 0, (seen.device == 9 ? 300 : 100) * kMicrosecond); });
+  add_stamp(run, 2, 120);
+  add_stamp(run, 9, 120).clear_ns = at(150);
+  add_stamp(run, 9, 130).issued_ns.reset();
+  const Figures figures = Analysis(run).figures;
+  EXPECT_EQ(figures.at("fixed_half_width_p99_us"), 100);
+  EXPECT_EQ(figures.at("fixed_issued_share"), 1);
+  EXPECT_EQ(figures.at("vehicle_half_width_p99_us"), 300);
+  for (const char* half : {"tight", "stamps_tight", "issued", "clear_in_60s"})
+    EXPECT_EQ(figures.at(std::string("vehicle_") + half + "_share"), 0.5) << half;
+}
+
 TEST(Figures, TheTimelineCountsStandingFlags) {
   Outcome run = calm_run();
   run.flags = {{at(9), 1, 4}, {at(9), 2, 4}};

@@ -25,6 +25,15 @@ std::string journey_lines(const Figures& figures) {
          line("clear of a fall", "clear_in_60s_share", "in 60 s", "clear");
 }
 
+std::string kind_line(const Figures& figures, const char* title, const std::string& kind) {
+  if (!figures.contains(kind + "_tight_share")) return {};
+  const auto f = [&](const char* name, double scale = 1) { return show(scale * figures.at(kind + name)); };
+  return fmt::format(
+      "  {:<17}p99 {} us, tight {}%; stamps tight {}%, issued {}%, clear in 60 s {}%, wait p99 {} ms; {} mA\n",
+      title, f("_half_width_p99_us"), f("_tight_share", 100), f("_stamps_tight_share", 100),
+      f("_issued_share", 100), f("_clear_in_60s_share", 100), f("_stamp_wait_p99_ms"), f("_current_mean_ma"));
+}
+
 std::string figure_lines(const Figures& figures) {
   const auto f = [&](const char* name) { return show(figures.at(name)); };
   const auto percent = [&](const char* name) { return show(100 * figures.at(name)) + "%"; };
@@ -66,6 +75,7 @@ std::string figure_lines(const Figures& figures) {
                      100 * figures.at("busy_" + at + "_share")));
   }
   text += journey_lines(figures);
+  text += kind_line(figures, "fixed devices", "fixed") + kind_line(figures, "vehicles", "vehicle");
   if (!std::isnan(figures.at("cpu_p50_percent"))) {
     line("process",
          fmt::format("CPU p50 {}%, max {}%; private memory p50 {} MB, max {} MB", f("cpu_p50_percent"),

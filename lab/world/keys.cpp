@@ -1,6 +1,7 @@
 #include "lab/world/keys.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <cmath>
@@ -131,6 +132,25 @@ std::vector<Place> Keys::places(std::string_view key, const Layout& layout) {
   }
   if (places.empty()) fail(key, fmt::format("{} names no place", key));
   return places;
+}
+
+std::vector<std::uint32_t> Keys::tunnels(std::string_view key, const Layout& layout) {
+  const toml::node* node = find(key);
+  if (node == nullptr) return {};
+  std::set<std::uint32_t> all;
+  for (const toml::node* item : listed(*node)) {
+    if (!item->is_string()) fail_at(item->source(), fmt::format("{} takes names of tunnels in quotes", key));
+    const std::string& pattern = item->as_string()->get();
+    bool any = false;
+    for (std::uint32_t tunnel = 0; tunnel < layout.tunnels().size(); ++tunnel) {
+      if (fnmatch(pattern.c_str(), layout.tunnels()[tunnel].name.c_str(), 0) != 0) continue;
+      all.insert(tunnel);
+      any = true;
+    }
+    if (!any) fail_at(item->source(), fmt::format("no tunnel's name matches '{}'", pattern));
+  }
+  if (all.empty()) fail(key, fmt::format("{} names no tunnel", key));
+  return {all.begin(), all.end()};
 }
 
 std::optional<std::vector<std::uint32_t>> Keys::numbers(std::string_view key, std::string_view what,

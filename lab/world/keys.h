@@ -38,6 +38,8 @@ class Keys {
   std::optional<std::size_t> one_of(std::string_view key, const std::vector<std::string_view>& words);
   /// One place, or a list.
   std::vector<Place> places(std::string_view key, const Layout& layout);
+  /// One pattern for the names of tunnels, or a list. Gives the numbers of those that match, in order.
+  std::vector<std::uint32_t> tunnels(std::string_view key, const Layout& layout);
   /// A list of numbers below `count`. `what` is what they number, such as "device".
   std::optional<std::vector<std::uint32_t>> numbers(std::string_view key, std::string_view what,
                                                     std::size_t count);

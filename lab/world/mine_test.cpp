@@ -97,6 +97,19 @@ TEST(Mine, VehiclesKeepTheirSpeedAndPassNoCut) {
   }
 }
 
+TEST(Mine, VehiclesKeepToTheRoadsThatAreNamed) {
+  const Scenario scenario = parse_scenario("[mine]\nvehicles = 20\nvehicle_roads = ['by*']", kLooped);
+  Mine mine(scenario);
+  mine.plan(600 * kSecond);
+  const auto& tunnels = scenario.layout.tunnels();
+  for (DeviceNumber vehicle = 35; vehicle < 55; ++vehicle) {
+    EXPECT_EQ(tunnels[mine.place_of(vehicle, 0).tunnel].name, "bypass");
+    for (Nanos at = 0; at < 600 * kSecond; at += kSecond)
+      ASSERT_NE(tunnels[mine.place_of(vehicle, at).tunnel].name.front(), 's');
+  }
+  EXPECT_ANY_THROW(parse_scenario("mine.vehicle_roads = ['main', 'nowhere']", kLooped));
+}
+
 TEST(Mine, LinksAreMutualAndALaterCutLeavesThePastAlone) {
   const Scenario scenario = parse_scenario("mine.vehicles = 10", kLooped);
   Mine planned(scenario);

@@ -57,6 +57,7 @@ double read_mine(Keys keys, MineSettings& mine) {
   keys.number("vehicle_speed_m_s", mine.vehicle_speed_m_s, 0, 100);
   if (mine.vehicle_speed_m_s > 0) keys.number("vehicle_speed_m_s", mine.vehicle_speed_m_s, 0.01, 100);
   keys.seconds("start_within_s", mine.start_within, 0, kLongestSeconds);
+  keys.find("vehicle_roads");  // It is read once there is a layout.
   keys.refuse_others("in [mine]");
   return spacing_m;
 }
@@ -220,6 +221,7 @@ Scenario read_scenario(std::string_view text, const std::string& source_name,
   const auto [layout_name, layout_csv] = layout_source(top);
   scenario.source = {std::string(text), layout_csv, overrides};
   scenario.layout = parse_layout(layout_csv, layout_name, read_mine(top.table("mine"), scenario.mine));
+  scenario.mine.vehicle_roads = top.table("mine").tunnels("vehicle_roads", scenario.layout);
   read_oscillator(top.table("oscillator"), scenario.oscillator);
   read_radio(top.table("radio"), scenario.radio, scenario.mine.range_m, scenario.layout.spacing_m(),
              scenario.devices());
