@@ -33,7 +33,9 @@ Station* NeighbourTable::admit(DeviceId device, Precedence precedence, Uptime no
   if (device == context_.device) return nullptr;
   if (stations_.size() == kMaxStations) {
     const auto worth = [&](const Station& each) {
-      return std::pair(precedence_of(each.partner, each.proven(context_.pace.silence, now), each.vehicle),
+      // A vehicle that has driven off must not keep out those that arrive.
+      const bool is_gone = each.vehicle && now - each.heard > context_.pace.silence;
+      return std::pair(is_gone ? Precedence::stranger : precedence_of(each.partner, each.proven(context_.pace.silence, now), each.vehicle),
                        each.heard);
     };
     const auto least = std::ranges::min_element(stations_, {}, worth);

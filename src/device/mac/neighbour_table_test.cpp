@@ -27,6 +27,20 @@ TEST(NeighbourTable, ALinkIsTakenToBeSlowOnlyBesideASecond) {
   EXPECT_EQ(table.slow_delay(), 0);
 }
 
+TEST(NeighbourTable, AVehicleThatHasDrivenOffMakesRoomForOneThatArrives) {
+  const MacContext context(0, 0, TestAir::kChannels);
+  NeighbourTable table(context);
+  for (DeviceId device = 1; device <= NeighbourTable::kMaxStations; ++device) {
+    Station& station = *table.admit(device, Precedence::proven_vehicle, {});
+    station.vehicle = station.partner = true;
+    station.proven_at = Uptime{};
+  }
+  EXPECT_EQ(table.admit(100, Precedence::stranger, {kSecond}), nullptr);
+  const Uptime later{2 * context.pace.silence};
+  for (const DeviceId device : {100U, 101U}) EXPECT_NE(table.admit(device, Precedence::stranger, later), nullptr);
+  EXPECT_NE(table.find(100), nullptr);
+}
+
 TEST(NeighbourTable, NoOneNeighbourChoosesHowLongACellStaysOpen) {
   MineRules rules = TestAir::kChannels;
   rules.ratings.timed_frames = false;
