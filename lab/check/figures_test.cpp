@@ -72,7 +72,8 @@ TEST(Figures, VehiclesAreToldApartFromFixedDevices) {
   Outcome run = calm_run();
   EXPECT_FALSE(Analysis(run).figures.contains("vehicle_tight_share"));
   run.setup.sites[9].vehicle = true;
-  during(run, 20, 110, [](Observation& seen) { place(seen, 0, (seen.device == 9 ? 300 : 100) * kMicrosecond); });
+  during(run, 20, 110,
+         [](Observation& seen) { place(seen, 0, (seen.device == 9 ? 300 : 100) * kMicrosecond); });
   add_stamp(run, 2, 120);
   add_stamp(run, 9, 120).clear_ns = at(150);
   add_stamp(run, 9, 130).issued_ns.reset();

@@ -29,7 +29,8 @@ std::string kind_line(const Figures& figures, const char* title, const std::stri
   if (!figures.contains(kind + "_tight_share")) return {};
   const auto f = [&](const char* name, double scale = 1) { return show(scale * figures.at(kind + name)); };
   return fmt::format(
-      "  {:<17}p99 {} us, tight {}%; stamps tight {}%, issued {}%, clear in 60 s {}%, wait p99 {} ms; {} mA\n",
+      "  {:<17}p99 {} us, tight {}%; stamps tight {}%, issued {}%, clear in 60 s {}%, wait p99 {} ms; {} "
+      "mA\n",
       title, f("_half_width_p99_us"), f("_tight_share", 100), f("_stamps_tight_share", 100),
       f("_issued_share", 100), f("_clear_in_60s_share", 100), f("_stamp_wait_p99_ms"), f("_current_mean_ma"));
 }

@@ -156,7 +156,7 @@ struct MineSettings {
   DeviceNumber vehicles = 0;
   double vehicle_speed_m_s = 5;
   std::vector<std::uint32_t> vehicle_roads;  ///< The tunnels that they drive to, in order. Empty for all.
-  Nanos start_within = 0;  ///< Devices are switched on in random order over this long.
+  Nanos start_within = 0;                    ///< Devices are switched on in random order over this long.
 };
 
 struct OscillatorSettings {

@@ -35,8 +35,10 @@ Station* NeighbourTable::admit(DeviceId device, Precedence precedence, Uptime no
     const auto worth = [&](const Station& each) {
       // A vehicle that has driven off must not keep out those that arrive.
       const bool is_gone = each.vehicle && now - each.heard > context_.pace.silence;
-      return std::pair(is_gone ? Precedence::stranger : precedence_of(each.partner, each.proven(context_.pace.silence, now), each.vehicle),
-                       each.heard);
+      return std::pair(
+          is_gone ? Precedence::stranger
+                  : precedence_of(each.partner, each.proven(context_.pace.silence, now), each.vehicle),
+          each.heard);
     };
     const auto least = std::ranges::min_element(stations_, {}, worth);
     if (!gives_way(worth(*least).first, now - least->heard >= 3 * context_.pace.period, precedence))

@@ -37,7 +37,8 @@ TEST(NeighbourTable, AVehicleThatHasDrivenOffMakesRoomForOneThatArrives) {
   }
   EXPECT_EQ(table.admit(100, Precedence::stranger, {kSecond}), nullptr);
   const Uptime later{2 * context.pace.silence};
-  for (const DeviceId device : {100U, 101U}) EXPECT_NE(table.admit(device, Precedence::stranger, later), nullptr);
+  for (const DeviceId device : {100U, 101U})
+    EXPECT_NE(table.admit(device, Precedence::stranger, later), nullptr);
   EXPECT_NE(table.find(100), nullptr);
 }
 
