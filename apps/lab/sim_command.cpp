@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <memory>
+#include <set>
 
 #include "apps/lab/commands.h"
 #include "common/base/error.h"
@@ -23,6 +24,7 @@ namespace {
 struct SimArguments {
   ScenarioArguments scenario;
   std::string out;
+  std::vector<std::string> branches;
   SimOptions options{.cores = make_device, .liars = make_liar, .threads = 0};
   bool quiet = false;
   bool keep_disks = false;
@@ -65,6 +67,27 @@ void print_report(const Cast& cast, Nanos now, DeviceNumber device, const Keeper
   fmt::print("\n");
 }
 
+bool print_verdict(const std::filesystem::path& out, const check::Judgement& judgement) {
+  fmt::print("Report: {}\n{}", (out / "report.html").string(), judgement.summary);
+  return judgement.violations == 0;
+}
+
+int run_branches(const Scenario& trunk, const SimArguments& arguments) {
+  std::vector<Scenario> branches;
+  std::set<std::string> names;
+  for (const std::string& file : arguments.branches) {
+    if (const std::string& name = branches.emplace_back(with_events(trunk, file)).name;
+        !names.insert(name).second)
+      throw BadInput(fmt::format(
+          "--branch {}: another branch is called {} too, and they would share a folder", file, name));
+  }
+  const std::filesystem::path out = arguments.out;
+  const auto verdict = [&](const Scenario& branch, const SimResult& result) {
+    return print_verdict(out / branch.name, result.judgement);
+  };
+  return simulate_branches(trunk, branches, arguments.options, out, verdict) == 0 ? 0 : 1;
+}
+
 int run_simulation(SimArguments& arguments) {
   const Scenario scenario = arguments.scenario.load();
   for (const DeviceNumber device : arguments.options.watched) {
@@ -99,14 +122,13 @@ int run_simulation(SimArguments& arguments) {
                  terminal ? "   \r" : "\n");
     };
   }
+  if (!arguments.branches.empty()) return run_branches(scenario, arguments);
   const check::Judgement judgement = simulate(scenario, arguments.options, arguments.out).judgement;
   if (!arguments.quiet) {
     fmt::print(stderr, "Simulated {} devices for {:.0f} s in {:.1f} s: {:.1f}x real time\n",
                scenario.devices(), total_s, wall_s(), total_s / wall_s());
   }
-  fmt::print("Report: {}\n{}", (std::filesystem::path(arguments.out) / "report.html").string(),
-             judgement.summary);
-  return judgement.violations == 0 ? 0 : 1;
+  return print_verdict(arguments.out, judgement) ? 0 : 1;
 }
 
 }  // namespace
@@ -128,6 +150,13 @@ void add_sim_command(CLI::App& app, int& exit_code) {
   command.add_flag("--keep-disks", arguments->keep_disks,
                    "Write DIR/roster, its authority's key and DIR/devices/N for `meshtime collect`; implies "
                    "--real-signatures");
+  command
+      .add_option("--branch", arguments->branches,
+                  "A file of further events, with its output in DIR/NAME; may be repeated, and what the "
+                  "branches share is run once")
+      ->allow_extra_args(false)
+      ->type_name("NAME.toml")
+      ->excludes("--keep-disks");
   command.add_option("--watch", arguments->options.watched, "Print these devices' reports in each round")
       ->delimiter(',')
       ->allow_extra_args(false)

@@ -77,3 +77,15 @@ Twelve sample files took 87 s, over half of it in the front end. A precompiled h
 - A small mine ran three times as fast with fewer rounds, which seemed to put most of its time in forecasts. They are a quarter of its instructions, and the rest was the machine's load.
 - Asking for the answer at the present instant missed a turn until the next timer, as a clock turns 20 ms after it is told to. The rows were the same, but the table of extreme rates was not. It now asks 100 ms ahead.
 - Reading all of a device's neighbours in one pass of the survey gains nothing, since the lab shuffles their numbers.
+
+## Branches
+
+Trials of several accidents on one mine all begin with the same cold start, which is 400 of the target's 900 s. `sim --branch` runs that once, and copies the process for each file of further events.
+
+| way | verdict |
+| --- | --- |
+| save and load the mine's state | every class of the device would need a second format, only for the lab |
+| `fork`, with the other threads ended first | kept: about 100 lines, and the pages that no branch writes are shared |
+
+The copy is made an epoch before the first added event, so epochs fall as they would in a whole run, and each file is the same byte for byte. Two branches of 161 devices, which share 150 of 220 s, took 36 s of processor time, where one whole run took 32.
+It cannot compare two builds, which is what most trials are, and it saves nothing on a single run.

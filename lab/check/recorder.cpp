@@ -17,6 +17,10 @@ struct Recorder::State {
 
 Recorder::Recorder(Setup setup, const std::filesystem::path& folder) : state_(std::make_unique<State>()) {
   state_->outcome.setup = std::move(setup);
+  write_to(folder);
+}
+
+void Recorder::write_to(const std::filesystem::path& folder) {
   state_->folder = folder;
   if (folder.empty()) return;
   std::error_code error;
@@ -26,6 +30,7 @@ Recorder::Recorder(Setup setup, const std::filesystem::path& folder) : state_(st
   for (const char* name : {"run.json", "report.json", "report.html"})
     std::filesystem::remove(folder / name, error);
   state_->answers = open_answers(folder);
+  for (const AnswerRow& row : state_->outcome.answers) write_row(*state_->answers, row);
 }
 
 Recorder::~Recorder() = default;

@@ -25,6 +25,9 @@ class Recorder {
   Recorder& operator=(const Recorder&) = delete;
   ~Recorder();
 
+  /// Writes to this folder from now on, with the answers so far.
+  void write_to(const std::filesystem::path& folder);
+
   /// Goes to answers.csv as it comes.
   void add(const AnswerRow& row);
   /// Of sound devices only. Cheap enough to call at every change.

@@ -15,6 +15,8 @@ class Airwaves {
 
   /// Gets ready for an epoch in which no cut starts or ends. True if `contacts` may have changed.
   bool prepare(Nanos from, Nanos until);
+  /// Call it when the mine has been given other cuts.
+  void forget_cuts() { fixed_until_ = 0; }
 
   /// As `Mine::signals_from`. The result may live in `scratch`.
   [[nodiscard]] std::span<const Link> links_from(DeviceNumber device, Nanos at,

@@ -5,17 +5,15 @@
 
 namespace meshtime::lab {
 
-Crew::Crew(std::size_t size) {
-  for (std::size_t hand = 1; hand < size; ++hand) threads_.emplace_back([this, hand] { serve(hand); });
-}
-
-Crew::~Crew() {
+void Crew::dismiss() {
   {
     const std::lock_guard lock(mutex_);
     closing_ = true;
   }
   wake_.notify_all();
   for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
+  closing_ = false;
 }
 
 void Crew::attempt(const std::function<void(std::size_t)>& job, std::size_t hand) {
@@ -44,6 +42,8 @@ void Crew::serve(std::size_t hand) {
 
 void Crew::share(std::size_t hands, const std::function<void(std::size_t)>& job) {
   if (hands <= 1) return job(0);
+  for (std::size_t hand = threads_.size() + 1; hand < size_; ++hand)
+    threads_.emplace_back([this, hand] { serve(hand); });
   std::unique_lock lock(mutex_);
   job_ = &job;
   hands_ = hands;

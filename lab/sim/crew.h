@@ -15,12 +15,14 @@ namespace meshtime::lab {
 class Crew {
  public:
   /// The caller is one of the `size` threads.
-  explicit Crew(std::size_t size);
-  ~Crew();
+  explicit Crew(std::size_t size) : size_(size) {}
+  ~Crew() { dismiss(); }
   Crew(const Crew&) = delete;
   Crew& operator=(const Crew&) = delete;
 
-  [[nodiscard]] std::size_t size() const { return threads_.size() + 1; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  /// Ends the other threads, until the next job.
+  void dismiss();
   /// Calls `job(0)` here, and `job(n)` on each thread n < `hands` that wakes before that returns. So `job`
   /// must return only when no work is left to claim. Waits for them all, and rethrows an exception.
   void share(std::size_t hands, const std::function<void(std::size_t)>& job);
@@ -31,6 +33,7 @@ class Crew {
   void serve(std::size_t hand);
   void attempt(const std::function<void(std::size_t)>& job, std::size_t hand);
 
+  std::size_t size_;
   std::mutex mutex_;
   std::condition_variable wake_;
   std::condition_variable idle_;

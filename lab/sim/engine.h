@@ -22,6 +22,7 @@ class Engine {
   /// Does every step before `until`, on up to `hands` threads. No cut may start or end in between. Returns
   /// the number of steps.
   std::uint64_t run(Nanos from, Nanos until, Crew& crew, std::size_t hands);
+  void forget_cuts() { airwaves_.forget_cuts(); }
 
  private:
   void work(std::size_t hand, std::size_t hands);

@@ -44,4 +44,12 @@ struct SimResult {
 SimResult simulate(const Scenario& scenario, const SimOptions& options,
                    const std::filesystem::path& folder = {});
 
+/// Each branch is the `trunk` with further events. What comes before the first of those is run once. Then
+/// each goes on in a process of its own, in turn, and writes to the folder of its name in `folder`. `verdict`
+/// is called in that process. Returns how many gave it false, or failed. The caller must have no other
+/// thread.
+std::size_t simulate_branches(const Scenario& trunk, std::span<const Scenario> branches,
+                              const SimOptions& options, const std::filesystem::path& folder,
+                              const std::function<bool(const Scenario&, const SimResult&)>& verdict);
+
 }  // namespace meshtime::lab

@@ -137,5 +137,34 @@ TEST(Simulation, WritesTheSameBytesForTheRealDeviceOnAnyThreads) {
   EXPECT_TRUE(result.outcome.stamps.back().recovered);
 }
 
+TEST(Simulation, ABranchWritesTheSameBytesAsAWholeRun) {
+  const std::filesystem::path folder =
+      std::filesystem::path(testing::TempDir()) / ("meshtime-branches-" + std::to_string(getpid()));
+  std::filesystem::create_directories(folder);
+  const Scenario trunk = parse_scenario(kRough, kRings, {"gateways.where=['portal']"});
+  std::vector<Scenario> branches;
+  for (const std::string_view events :
+       {R"(event = [{at_s = 6.5, for_s = 2, do = "cut", where = "loop@465"}])",
+        R"(event = [{at_s = 7, for_s = 1, do = "kill", share = 0.3, disk = "old", disk_age_s = 5}])", ""}) {
+    const std::filesystem::path file = folder / (std::to_string(branches.size()) + ".toml");
+    std::ofstream(file) << events;
+    branches.push_back(with_events(trunk, file));
+  }
+  const SimOptions options{.cores = ChattyCore::factory(kSecond / 4), .threads = 2, .region_size = 15};
+  const auto all_but_one = [](const Scenario& branch, const SimResult&) { return branch.name != "1"; };
+  EXPECT_EQ(simulate_branches(trunk, branches, options, folder, all_but_one), 1U);
+  std::set<std::string> answers;
+  for (const Scenario& branch : branches) {
+    (void)simulate(branch, options, folder / "whole");
+    for (const auto& entry : std::filesystem::directory_iterator(folder / "whole")) {
+      EXPECT_TRUE(contents(entry.path()) == contents(folder / branch.name / entry.path().filename()))
+          << branch.name << ": " << entry.path();
+    }
+    answers.insert(contents(folder / branch.name / "answers.csv"));
+  }
+  EXPECT_EQ(answers.size(), branches.size());
+  std::filesystem::remove_all(folder);
+}
+
 }  // namespace
 }  // namespace meshtime::lab

@@ -246,6 +246,17 @@ Scenario load_scenario(const std::filesystem::path& file, const std::vector<std:
   });
 }
 
+Scenario with_events(Scenario scenario, const std::filesystem::path& file) {
+  const std::optional<std::string> text = read_text(file);
+  if (!text) throw BadInput(fmt::format("{}: cannot read the file of events", file.string()));
+  const toml::table document = parse_toml(*text, file.string());
+  Keys top({&document});
+  read_event_list(top, scenario);
+  top.refuse_others("in a branch, which only adds events");
+  scenario.name = file.stem().string();
+  return scenario;
+}
+
 Scenario parse_scenario(std::string_view toml, std::string_view layout_csv,
                         const std::vector<std::string>& overrides) {
   return read_scenario(toml, "scenario", overrides, [&](Keys& /*top*/) {

@@ -271,6 +271,9 @@ Scenario load_scenario(const std::filesystem::path& file, const std::vector<std:
 Scenario parse_scenario(std::string_view toml, std::string_view layout_csv,
                         const std::vector<std::string>& overrides = {});
 
+/// The scenario with the `[[event]]` tables of a further file too, and that file's name. Throws BadInput.
+Scenario with_events(Scenario scenario, const std::filesystem::path& file);
+
 /// One further event for a running mine, from the keys of an `[[event]]` table. Throws BadInput.
 Event parse_event(std::string_view toml, const Scenario& scenario);
 

@@ -13,10 +13,16 @@ RoundSchedule::RoundSchedule(const Scenario& scenario)
     : random_(chance(scenario.seed, Purpose::rounds)),
       mean_gap_(static_cast<double>(scenario.sample)),
       next_random_(1 + exponential(random_, mean_gap_)) {
-  for (const Event& event : scenario.events) {
+  follow(scenario.events, 0);
+}
+
+void RoundSchedule::follow(std::span<const Event> events, Nanos now) {
+  after_events_.clear();
+  for (const Event& event : events) {
     after_events_.push_back(event.from + kMillisecond);
     if (event.to != kForever) after_events_.push_back(event.to + kMillisecond);
   }
+  std::erase_if(after_events_, [&](Nanos at) { return at < now; });
   std::sort(after_events_.begin(), after_events_.end(), std::greater<>());
 }
 

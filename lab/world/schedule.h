@@ -19,6 +19,8 @@ class RoundSchedule {
 
   [[nodiscard]] Nanos next() const;
   void pop();
+  /// Goes by these events from `now` on.
+  void follow(std::span<const Event> events, Nanos now);
 
  private:
   Random random_;
