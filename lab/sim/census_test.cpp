@@ -38,7 +38,8 @@ class Caller final : public Core {
   void ask(Counter now) {
     const Roster& roster = *device_.roster();
     if (!std::exchange(called_, true)) {
-      EXPECT_FALSE(device_.census(census_call(cast_.authority(roster.scheme()), 1, roster), now).problem);
+      const RosterAuthority authority(cast_.authority(roster.scheme()), {});
+      EXPECT_FALSE(device_.census(authority.call_census(roster, 1), now).problem);
     }
     const CensusReport report = device_.census({}, now).value;
     if (!report.finished) return;

@@ -6,6 +6,7 @@
 
 #include "common/base/error.h"
 #include "device/roster/builder.h"
+#include "device/roster/draw.h"
 #include "lab/world/chance.h"
 #include "lab/world/feed.h"
 #include "lab/world/mine.h"
@@ -80,9 +81,6 @@ RosterPtr Cast::roster(const Scheme& scheme) const {
     if (const Place place = scenario_->layout.place_of(device); place.tunnel == 0)
       sites[id_of(device)].position = {std::llround(place.metres * 1000), 0, 0};
   }
-  const RosterPtr founded = open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme,
-                                                     kSealed, roster_format::kFirstVersion, {}, {}, sites),
-                                        scheme);
   const Mine mine(*scenario_);
   std::map<DeviceId, std::set<DeviceId>> links;
   const auto surveyed =
@@ -93,7 +91,15 @@ RosterPtr Cast::roster(const Scheme& scheme) const {
         links[id_of(device)].insert(id_of(other.device));
     }
   }
-  return links.empty() ? founded : RosterAuthority(authority(scheme), kSealed).survey(*founded, links);
+  const std::vector<RosterEntry> listed = entries(scheme);
+  const auto seating = [&](std::span<const DeviceId> voters) {
+    const RosterPtr founded = open_roster(build_roster(authority(scheme), rules(), listed, scheme, kSealed,
+                                                       roster_format::kFirstVersion, voters, {}, sites),
+                                          scheme);
+    return links.empty() ? founded : RosterAuthority(authority(scheme), kSealed).survey(*founded, links);
+  };
+  // A real mine comes to these voters by `reseat`, after its survey.
+  return seating(nominees(*seating({})));
 }
 
 std::vector<DeviceNumber> Cast::voters(const Roster& roster) const {

@@ -13,8 +13,8 @@ namespace meshtime {
 using Sites = std::map<DeviceId, Site>;
 
 /// The file of a new roster, for `open_roster`. A device's number is its index in `entries`, and the voters
-/// are drawn by hash, from the devices that will be switched on `first`, or from all. Like everything here,
-/// it throws BadInput.
+/// are drawn from the devices that will be switched on `first`, or from all. Like everything here, it throws
+/// BadInput.
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme = ed25519(), TrueTime effective = {},
                    std::uint32_t version = roster_format::kFirstVersion, std::span<const DeviceId> first = {},
@@ -25,8 +25,8 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
 /// would give. Absent when they are those already. If a quorum is alive, one is after the step.
 std::optional<std::vector<DeviceId>> next_voters(const Roster& roster, std::span<const DeviceId> alive);
 
-/// Up to `kMaxVoters` of the candidates, by a draw that no device can influence. Vehicles, collectors and
-/// revoked devices are passed over.
+/// Up to `kMaxVoters` of the candidates, by a draw that no device can influence: the roster's nominees, and
+/// in place of those that are missing, the lowest tickets. Those that cannot vote are passed over.
 std::vector<DeviceId> draw_voters(const Roster& roster, std::span<const DeviceId> candidates);
 
 /// The numbers of all the roster's devices.

@@ -60,6 +60,7 @@ struct Parsed {
   std::uint8_t kind = 0;
   std::uint64_t number = 0;
   DeviceId device = 0;
+  std::vector<DeviceId> named;
   Bytes signed_bytes;
   Signature signature{};
 };
@@ -69,6 +70,9 @@ Parsed parse(ByteView body, const Roster& roster) {
   Reader in(body);
   Parsed parsed{.kind = in.byte(), .number = in.word<std::uint64_t>()};
   if (parsed.kind == kAnswer) parsed.device = in.word<DeviceId>();
+  while (parsed.kind == kCall && in.ok() && in.rest().size() > sizeof(Signature) &&
+         parsed.named.size() < kMaxVoters)
+    parsed.named.push_back(static_cast<DeviceId>(in.varint(kMaxDevices)));
   parsed.signature = in.array<sizeof(Signature)>();
   if (!in.done()) return {};
   parsed.signed_bytes = signed_part(roster.authority(), body.first(body.size() - sizeof(Signature)));
@@ -77,10 +81,12 @@ Parsed parse(ByteView body, const Roster& roster) {
 
 }  // namespace
 
-Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster) {
+Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster,
+                  std::span<const DeviceId> named) {
   Writer body;
   body.byte(kCall);
   body.word(number);
+  for (const DeviceId device : named) body.varint(device);
   return with_signature(std::move(body), roster.authority(), signer, roster.scheme());
 }
 
@@ -90,6 +96,10 @@ std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, c
                     (can_vote(roster, parsed.device) || has_a_vote(roster, parsed.device)) &&
                     roster.verify(parsed.device, parsed.signed_bytes, parsed.signature);
   return good ? std::optional(parsed.device) : std::nullopt;
+}
+
+bool Census::is_asked_after(DeviceId device, const Roster& roster) const {
+  return is_voter(roster, device) || std::ranges::find(named_, device) != named_.end();
 }
 
 template <class Make>
@@ -102,14 +112,14 @@ void Census::keep(DeviceId device, const Roster& roster, Uptime now, Make make) 
   const auto beyond_draw = static_cast<std::ptrdiff_t>(1 + kMaxVoters) +
                            std::count_if(items_.begin() + 1, items_.end(),
                                          [&](const Item& item) { return !can_vote(roster, item.device); });
-  if (!is_voter(roster, device) && place - items_.begin() >= beyond_draw) return;
+  if (!is_asked_after(device, roster) && place - items_.begin() >= beyond_draw) return;
   std::optional<Bytes> answer = make();
   if (!answer) return;
   items_.insert(
       place, {std::move(*answer), device, ticket, 0, 0, now + random_.below(kRelayGaps * frame_gap(roster))});
   if (std::ssize(items_) > beyond_draw) {
     items_.erase(std::remove_if(items_.begin() + beyond_draw, items_.end(),
-                                [&](const Item& item) { return !is_voter(roster, item.device); }),
+                                [&](const Item& item) { return !is_asked_after(item.device, roster); }),
                  items_.end());
   }
   summarize_soon(roster, now);
@@ -127,6 +137,7 @@ bool Census::on_message(ByteView body, const Roster& roster, Uptime now) {
   const bool is_new = parsed.number > number_ || signer_ != roster.signer();
   if (parsed.kind == kCall && (is_new || now >= remind_at_) &&
       roster.scheme().verify(roster.signer(), parsed.signed_bytes, parsed.signature)) {
+    if (is_new) named_ = parsed.named;
     is_new ? on_call(body, parsed.number, roster, now) : remind(roster, now);
     return is_new;
   }
@@ -148,8 +159,8 @@ void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, 
   const Digest ticket = ticket_of(roster.authority(), device_, roster.scheme());
   const std::uint64_t rank = std::uint64_t{Reader(ticket).word<std::uint32_t>()} * roster.size() >> 32U;
   // The call goes ahead alone, so that nothing gets in its way.
-  answer_at_ = now + kCallSendings * frame_gap(roster) + (is_voter(roster, device_) ? 0 : turn_of(rank)) +
-               random_.below(kSecond);
+  answer_at_ = now + kCallSendings * frame_gap(roster) +
+               (is_asked_after(device_, roster) ? 0 : turn_of(rank)) + random_.below(kSecond);
   last_news_ = now + turn_of(roster.size());
   ends_ = last_news_ + kLongestInGaps * frame_gap(roster);
 }

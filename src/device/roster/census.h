@@ -25,14 +25,17 @@ struct CensusReport {
 };
 
 /// A call, which devices follow if `number` is above that of the last one that they heard from its signer.
-Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster);
+/// It asks after the voters, and up to `kMaxVoters` devices that are `named`.
+Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster,
+                  std::span<const DeviceId> named = {});
 /// The fixed device that signed this answer to that census, if one did.
 std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, const Roster& roster);
 
 /// The call is flooded. Fixed devices sign an answer, those with low tickets first, and every device passes
-/// on the answers of voters and of the `kMaxVoters` lowest tickets that it has met. So each device comes to
-/// know the draw among all the devices that it can reach, and no liar can make a dead one seem alive. Devices
-/// tell each other what they hold, ever more rarely while they agree, and send again what a neighbour lacks.
+/// on the answers of those that were asked after, and of the `kMaxVoters` lowest tickets that it has met. So
+/// each device comes to know the draw among all the devices that it can reach, and no liar can make a dead
+/// one seem alive. Devices tell each other what they hold, ever more rarely while they agree, and send again
+/// what a neighbour lacks.
 class Census {
  public:
   Census(DeviceId device, std::uint64_t seed) : device_(device), random_(seed) {}
@@ -61,6 +64,7 @@ class Census {
   /// Keeps an answer of `device`'s if it is wanted, and if `make` gives one.
   template <class Make>
   void keep(DeviceId device, const Roster& roster, Uptime now, Make make);
+  [[nodiscard]] bool is_asked_after(DeviceId device, const Roster& roster) const;
   void on_call(ByteView body, std::uint64_t number, const Roster& roster, Uptime now);
   /// Answers an older call with the latest.
   void remind(const Roster& roster, Uptime now);
@@ -73,8 +77,9 @@ class Census {
   Random random_;
   std::uint64_t number_ = 0;
   std::optional<PublicKey> signer_;  ///< Of that call.
+  std::vector<DeviceId> named_;      ///< In it.
   Uptime remind_at_;
-  std::vector<Item> items_;  ///< The call, then at most twice `kMaxVoters` answers, by ticket.
+  std::vector<Item> items_;  ///< The call, then at most three times `kMaxVoters` answers, by ticket.
   Uptime answer_at_ = Uptime::never();
   Uptime summary_at_ = Uptime::never();
   int calm_summaries_ = 0;  ///< Turns since the last sign of disagreement.

@@ -11,10 +11,11 @@ namespace {
 
 std::vector<DeviceId> take_census(TestMesh& mesh, std::uint64_t number,
                                   const std::optional<KeyPair>& signer = {}) {
-  CensusReport report =
-      mesh.at(0)
-          .census(census_call(signer.value_or(mesh.mine.authority), number, *mesh.mine.roster), mesh.now)
-          .or_throw<BadInput>();
+  CensusReport report = mesh.at(0)
+                            .census(RosterAuthority(signer.value_or(mesh.mine.authority), {})
+                                        .call_census(*mesh.mine.roster, number),
+                                    mesh.now)
+                            .or_throw<BadInput>();
   for (; !report.finished; report = mesh.at(0).census({}, mesh.now).value) mesh.run(kSecond);
   std::vector<DeviceId> alive;
   alive.reserve(report.answers.size());
@@ -26,6 +27,11 @@ std::vector<DeviceId> take_census(TestMesh& mesh, std::uint64_t number,
 TEST(Census, FindsTheLiveVotersAndTheDrawAmongAllThatCanBeReached) {
   TestMesh mesh(120, 2, 0.1);
   mesh.cut_before = 81;
+  // The voters are then no longer the nominees.
+  const RosterPtr reseated =
+      RosterAuthority(mesh.mine.authority, {}).survey(*mesh.mine.roster, {{0, {1}}, {1, {0}}});
+  mesh.offer(0, *reseated);
+  mesh.mine.roster = reseated;
   mesh.run(1000 * kSecond);
   mesh.take_sent();
   const Roster& roster = *mesh.mine.roster;

@@ -15,7 +15,7 @@ bool can_vote(const Roster& roster, DeviceId device);
 /// Seated, and not revoked. A parked voter votes for as long as it runs.
 bool has_a_vote(const Roster& roster, DeviceId device);
 bool is_voter(const Roster& roster, DeviceId device);
-/// The lowest tickets get the seats. A ticket depends on nothing that a device chooses.
+/// The lowest tickets get the seats that no nominee takes. A ticket depends on nothing that a device chooses.
 Digest ticket_of(const PublicKey& authority, DeviceId device, const Scheme& scheme);
 
 /// `voters` with the number of faulty ones that `rules` allow among them.

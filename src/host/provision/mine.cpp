@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/base/error.h"
+#include "device/roster/draw.h"
 #include "host/os/files.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
@@ -20,8 +21,9 @@ constexpr const char* kSeatsFile = "seats-checked";
 constexpr const char* kUnfinishedFile = "roster.unfinished";
 
 std::string seats_note(const Roster& roster) {
-  return fmt::format("seating {}, {} devices, {} voters in good standing\n", roster.seating(), roster.size(),
-                     draw_voters(roster, roster.voters()).size());
+  return fmt::format("seating {}, {} devices, {} voters in good standing, {}\n", roster.seating(),
+                     roster.size(), draw_voters(roster, roster.voters()).size(),
+                     last_survey(roster) > 0 ? "surveyed" : "not surveyed");
 }
 
 KeyPair read_authority_key(const std::filesystem::path& folder) {

@@ -8,6 +8,7 @@
 
 #include "common/base/error.h"
 #include "device/roster/census.h"
+#include "device/roster/draw.h"
 #include "device/roster/items.h"
 #include "device/roster/rules.h"
 
@@ -35,15 +36,20 @@ class KeyOwners {
   std::map<PublicKey, DeviceId> owners_;
 };
 
-/// The candidates with the lowest tickets, lowest first.
-std::vector<DeviceId> lowest_tickets(const std::vector<DeviceId>& candidates, const PublicKey& authority,
-                                     const Scheme& scheme) {
-  std::vector<std::pair<Digest, DeviceId>> tickets;
-  tickets.reserve(candidates.size());
-  for (const DeviceId device : candidates) tickets.emplace_back(ticket_of(authority, device, scheme), device);
-  std::sort(tickets.begin(), tickets.end());
-  std::vector<DeviceId> voters(std::min(tickets.size(), kMaxVoters));
-  for (std::size_t seat = 0; seat < voters.size(); ++seat) voters[seat] = tickets[seat].second;
+bool among(std::span<const DeviceId> devices, DeviceId device) {
+  return std::find(devices.begin(), devices.end(), device) != devices.end();
+}
+
+/// The candidates that are `nominated`, and then those with the lowest tickets.
+std::vector<DeviceId> fill_seats(const std::vector<DeviceId>& candidates, std::span<const DeviceId> nominated,
+                                 const PublicKey& authority, const Scheme& scheme) {
+  std::vector<std::tuple<bool, Digest, DeviceId>> order;
+  order.reserve(candidates.size());
+  for (const DeviceId device : candidates)
+    order.emplace_back(!among(nominated, device), ticket_of(authority, device, scheme), device);
+  std::sort(order.begin(), order.end());
+  std::vector<DeviceId> voters(std::min(order.size(), kMaxVoters));
+  for (std::size_t seat = 0; seat < voters.size(); ++seat) voters[seat] = std::get<DeviceId>(order[seat]);
   return voters;
 }
 
@@ -67,10 +73,6 @@ std::vector<Bytes> packed(const std::map<DeviceId, Value>& values, Write write) 
   return roster_format::pack(std::move(items));
 }
 
-bool among(std::span<const DeviceId> devices, DeviceId device) {
-  return std::find(devices.begin(), devices.end(), device) != devices.end();
-}
-
 }  // namespace
 
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
@@ -83,12 +85,13 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
   const auto devices = static_cast<DeviceId>(entries.size());
   KeyOwners owners;
   std::vector<DeviceId> fixed;
+  std::vector<Lot> lots(devices);
   Writer places;
   for (DeviceId device = 0; device < devices; ++device) {
     owners.add(entries[device].key, device);
-    if (!entries[device].vehicle && !entries[device].collector && !entries[device].parked &&
-        (first.empty() || among(first, device)))
-      fixed.push_back(device);
+    lots[device].eligible = !entries[device].vehicle && !entries[device].collector && !entries[device].parked;
+    if (const auto site = sites.find(device); site != sites.end()) lots[device].zones = site->second.zones;
+    if (lots[device].eligible && (first.empty() || among(first, device))) fixed.push_back(device);
     if (!entries[device].place.empty()) roster_format::write_place(places, device, entries[device].place);
   }
   Writer blocks;
@@ -96,7 +99,7 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
   Writer out;
   roster_format::write_header(
       out, {version, authority.public_key, effective, rules, devices,
-            lowest_tickets(fixed, authority.public_key, scheme),
+            fill_seats(fixed, draw_evenly(lots, authority.public_key, scheme), authority.public_key, scheme),
             static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes), spare,
             static_cast<std::uint32_t>(blocks.view().size()), spare && guard_spare});
   for (const RosterEntry& entry : entries) roster_format::write_entry(out, entry);
@@ -123,7 +126,9 @@ std::vector<DeviceId> draw_voters(const Roster& roster, std::span<const DeviceId
   for (const DeviceId device : candidates) {
     if (can_vote(roster, device)) fixed.insert(device);
   }
-  return lowest_tickets({fixed.begin(), fixed.end()}, roster.authority(), roster.scheme());
+  const std::vector<DeviceId> nominated =
+      fixed.size() > kMaxVoters ? nominees(roster) : std::vector<DeviceId>();
+  return fill_seats({fixed.begin(), fixed.end()}, nominated, roster.authority(), roster.scheme());
 }
 
 std::optional<std::vector<DeviceId>> next_voters(const Roster& roster, std::span<const DeviceId> alive) {
@@ -238,7 +243,11 @@ RosterPtr RosterAuthority::set_roles(const Roster& roster,
 }
 
 Bytes RosterAuthority::call_census(const Roster& roster, std::uint64_t number) const {
-  return census_call(key_, number, roster);
+  std::vector<DeviceId> named = nominees(roster);
+  // The rest answer in any case.
+  std::erase_if(named,
+                [&](DeviceId device) { return is_voter(roster, device) || roster.size() <= kMaxVoters; });
+  return census_call(key_, number, roster, named);
 }
 
 RosterPtr RosterAuthority::rate_calendar(const Roster& roster, CalendarKind kind, Nanos tick) const {
