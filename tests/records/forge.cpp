@@ -9,6 +9,7 @@
 #include "device/evidence/part.h"
 #include "device/record/record.h"
 #include "host/os/files.h"
+#include "host/provision/folder.h"
 #include "lab/world/cast.h"
 
 namespace meshtime {
@@ -168,7 +169,8 @@ int main(int argc, char** argv) try {
   if (words.size() < 3) throw std::runtime_error("usage: forge-records SCENARIO OUT RECORD...");
   const lab::Scenario scenario = lab::load_scenario(words[0]);
   const lab::Cast cast(scenario);
-  const RosterPtr roster = cast.roster(ed25519())->at_version(1);
+  const RosterPtr roster =
+      load_roster(std::filesystem::path(words[0]).replace_filename("roster"))->at_version(1);
   make_folder(words[1]);
   for (std::size_t each = 2; each < words.size(); ++each) Forger(cast, roster, words[each], words[1]).forge();
   return 0;
