@@ -49,6 +49,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
+| [Alarms that flooded the air](air/alarms-that-flooded.md) | A late alarm no longer calls for another gateway while the air is slow and its way seems open. On a dense level with four channels, trials of that took unissued stamps from 791 and 1,293 of 1,660 to about 400, and alarms arrive sooner. | Stands. |
 | [Budgets for what is sent because something is late](air/budgets-for-late-traffic.md) | Each rule that sends because something is late has a budget, which took a crowded junction from 38% of stamps clear in time to 80% or more. | Stands. |
 | [Calling sleepers before sending to them](air/calling-sleepers.md) | A short call before each train halved a stamp's wait. Nothing helped in a blast. | Replaced by [one owner of the air](air/one-owner-of-the-air.md), which kept the calls. |
 | [Calls that meet, and rests that were forgiven](air/calls-that-meet.md) | Wide cells at gateways and longer rests on few channels took a dense level from 23 witnessed stamps a second to 35. | Stands. |
@@ -147,6 +148,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [A header that states the old page size](hosts/a-header-that-states-the-old-page-size.md) | Salvage overrules a header's page size where the pages show another. | Stands. |
 | [A manual that a newcomer can enter](hosts/the-manual.md) | Sorting each sentence by who needs it took the manual from 53,000 words to 25,000, half of that by moving rules to the formats. | Stands. |
 | [Alarms, cells and a map in the control room](hosts/the-control-room.md) | Gateways pass each other whole signed alarms, and the page draws 20,000 devices in under half a second. | Stands. |
+| [An even draw of voters](hosts/an-even-draw.md) | Voters are drawn by pivotal sampling along the survey. The rockburst's cut left no side with a quorum under 12.5% of rosters, and now does so under none of 1,000. Liars are no likelier to be seated than before. | Stands. |
 | [Asking far devices](hosts/asking-far-devices.md) | A question carries its own tree and answers carry MACs, so one gateway hears afresh from 400 sleepers within 10 s. | Stands. |
 | [Changing the voters](hosts/roster-seats.md) | Seats change one at a time, each on proof that a quorum has left the last seating, and only to devices that answer a census. | Stands. |
 | [Chips are judged together](hosts/chips-judged-together.md) | A blackout is timed by the hull of all chips that may have run on, and by none if they disagree or one is missing. | Stands. |
