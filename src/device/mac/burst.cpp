@@ -7,7 +7,7 @@
 namespace meshtime {
 namespace {
 
-constexpr int kTriesOnceAnswered = 4;
+constexpr int kTriesOnceAnswered = 3;
 
 }  // namespace
 

@@ -28,6 +28,9 @@ MineTag mine_tag(const Roster& roster);
 
 /// The most pressing thing that a device has waiting for the air.
 enum class Demand : std::uint8_t { none, records, stamps, time };
+constexpr Demand demand_of(Priority priority) {
+  return is_low(priority) ? Demand::records : priority == Priority::stamps ? Demand::stamps : Demand::time;
+}
 
 /// A beacon in its sender's turn.
 struct TurnFrame {

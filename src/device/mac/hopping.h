@@ -46,6 +46,7 @@ class Hopping {
   [[nodiscard]] std::int64_t message_channels() const { return channels_ - beacon_channels_; }
   /// How many channels have cells.
   [[nodiscard]] std::int64_t cell_channels() const { return std::ssize(cell_channels_); }
+  [[nodiscard]] ByteView channels_of_cells() const { return cell_channels_; }
   [[nodiscard]] bool carries_beacons(std::uint8_t channel) const;
   /// Whether beacons and messages have but one channel.
   [[nodiscard]] bool shared() const { return channels_ == 1; }

@@ -3,12 +3,11 @@
 
 #include <functional>
 
-#include "device/mac/courier.h"
 #include "device/mac/earshot.h"
 #include "device/mac/encores.h"
-#include "device/mac/inbox.h"
 #include "device/mac/radio.h"
 #include "device/mac/throng.h"
+#include "device/mac/transfer.h"
 #include "device/mac/turns.h"
 
 namespace meshtime {
@@ -37,8 +36,8 @@ class Mac final : public Air {
   Mac(Setup setup, const UptimeClock& clock);
 
   [[nodiscard]] bool send(Parcel parcel) override;
-  void cancel(std::uint64_t token) override { outbox_.cancel(token); }
-  [[nodiscard]] std::size_t room(Priority priority) const override { return outbox_.room(priority); }
+  void cancel(std::uint64_t token) override { queue_.cancel(token); }
+  [[nodiscard]] std::size_t room(Priority priority) const override { return queue_.room(priority); }
   void seek(std::vector<DeviceId> devices) override { sought_ = std::move(devices); }
   [[nodiscard]] const std::vector<DeviceId>& sought() const { return sought_; }
   [[nodiscard]] std::span<const RadioPeer> peers() const override;
@@ -48,7 +47,7 @@ class Mac final : public Air {
   [[nodiscard]] Nanos hop_time(std::size_t bytes) const override;
   [[nodiscard]] Nanos beacon_period() const override { return context_.pace.period; }
   [[nodiscard]] Nanos delay(Priority priority) const override {
-    return outbox_.delay(priority, table_, clock_.now());
+    return queue_.delay(priority, table_, clock_.now());
   }
 
   /// Takes each beacon, and then the device's turns as they now stand.
@@ -68,11 +67,13 @@ class Mac final : public Air {
   Uptime lend(Nanos length, std::uint8_t channel);
   /// Call last in each call of the device. `listen` is set only if the plan has changed.
   void poll(std::vector<OutgoingFrame>& frames, std::optional<std::vector<Listening>>& listen);
-  [[nodiscard]] Deadline next_timer() const { return std::min(courier_.next_timer(), encores_.next_timer()); }
+  [[nodiscard]] Deadline next_timer() const {
+    return std::min(transfer_.next_timer(), encores_.next_timer());
+  }
 
-  std::vector<Delivery> take_deliveries() { return outbox_.take_deliveries(); }
+  std::vector<Delivery> take_deliveries() { return queue_.take_deliveries(); }
   /// Whether a class has gained room since the last call.
-  bool take_freed() { return outbox_.take_freed(); }
+  bool take_freed() { return queue_.take_freed(); }
   [[nodiscard]] AirReport report() const;
   /// Sees each parcel, and may change it. One for which it returns false is lost, and reported as delivered.
   void set_filter(std::function<bool(Parcel&)> filter) { filter_ = std::move(filter); }
@@ -96,9 +97,6 @@ class Mac final : public Air {
     decltype(OutgoingBeacon::reseal) reseal;
   };
 
-  /// Of a piece or an answer.
-  template <class Addressed>
-  [[nodiscard]] bool is_for_here(const Addressed& frame) const;
   void begin_turn(OutgoingBeacon beacon, Uptime done);
   void attempt_turn();
   bool add_encore(ByteView beacon, Uptime ready, bool with_spare);
@@ -106,21 +104,15 @@ class Mac final : public Air {
   std::optional<Incoming> on_encore(const EncoreFrame& frame, Counter arrived);
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
-  [[nodiscard]] std::uint8_t stay_for(const PieceFrame& piece, const AnswerFrame& answer,
-                                      Uptime answered) const;
-  void stay_alert(Station& sender, const PieceFrame& piece, bool completes);
   void on_greeting(Station& sender, bool by_name, Uptime at);
-  void overhear(const Frame& frame, Uptime came);
   std::optional<Incoming> on_turn(const TurnFrame& turn, Arrival arrival, std::size_t on_air,
                                   std::uint8_t channel);
-  void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);
   void greet(std::optional<DeviceId> to);
   [[nodiscard]] bool has_greeting_for(std::optional<DeviceId> to) const;
   void prepare_call(DeviceId gateway, bool expects_reply);
   void end_failed_calls();
   /// When the work asked so far is done.
   Uptime ready();
-  [[nodiscard]] std::vector<Listening> plan() const;
 
   const UptimeClock& clock_;
   MacContext context_;
@@ -131,9 +123,9 @@ class Mac final : public Air {
   NeighbourTable table_;
   Sleep sleep_;
   Schedule schedule_;
-  Outbox outbox_;
-  Inbox inbox_;
-  Courier courier_;
+  Queue queue_;
+  Access access_;
+  Transfer transfer_{context_, table_, queue_, access_, sleep_};
   Encores encores_{context_};
 
   Shunning shunning_{context_.hopping.beacon_channels()};
@@ -144,10 +136,7 @@ class Mac final : public Air {
   std::optional<std::pair<TurnFrame, Uptime>> heard_turn_;  ///< The last frame, if it was one, and its turn.
   std::optional<Arrival> awaits_middle_;
   Bytes message_;
-  std::optional<Appointment> lingering_;
-  Uptime stays_until_;  ///< For the train that its last answer allowed, and a question after it.
   Uptime greets_at_;
-  Uptime overheard_until_;
   std::vector<OutgoingFrame> frames_;
   mutable std::vector<RadioPeer> peers_;
   std::vector<DeviceId> sought_;

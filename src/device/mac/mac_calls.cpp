@@ -28,7 +28,7 @@ void Mac::prepare_call(DeviceId gateway, bool expects_reply) {
   station->heard = now;
   // The gateway does not follow this device's turns, so it must be told where to send a reply.
   if (expects_reply && !has_greeting_for(gateway))
-    outbox_.add({MessageKind::greeting, Priority::groups, gateway, nullptr, 0, now, now}, true);
+    queue_.add({MessageKind::greeting, Priority::groups, gateway, nullptr, 0, now, now}, true);
 }
 
 // What was for it fails, and so can take the relays.
@@ -37,7 +37,7 @@ void Mac::end_failed_calls() {
   for (const Station& station : table_.all()) {
     if ((station.failures < kFailuresOfTheDeaf && !station.sleeps) || !can_call(station.device)) continue;
     earshot_.give_up(station.device, clock_.now());
-    outbox_.fail_all([&](const Outbound& each) { return each.to == station.device; });
+    queue_.fail_all([&](const Outbound& each) { return each.to == station.device; });
   }
 }
 

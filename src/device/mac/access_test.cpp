@@ -39,7 +39,7 @@ std::size_t places_of(const std::vector<Counter>& calls, const TestAir& air) {
   return places.size();
 }
 
-TEST(Aim, CallsThatFailedSpreadOverAGatewaysCellAndAreHeardThere) {
+TEST(Access, CallsThatFailedSpreadOverAGatewaysCellAndAreHeardThere) {
   for (const std::int64_t channels : {8, 12, 16}) {
     for (const bool gateway : {false, true}) {
       MineRules rules = TestAir::kChannels;
@@ -54,7 +54,7 @@ TEST(Aim, CallsThatFailedSpreadOverAGatewaysCellAndAreHeardThere) {
   }
 }
 
-TEST(Aim, NobodyIsCalledWhereItSaysThatItListensToABeacon) {
+TEST(Access, NobodyIsCalledWhereItSaysThatItListensToABeacon) {
   const MacContext context(0, 0, TestAir::kChannels);
   const Schedule schedule(context);
   NeighbourTable table(context);

@@ -1,4 +1,4 @@
-#include "device/mac/outbox.h"
+#include "device/mac/queue.h"
 
 namespace meshtime {
 namespace {
@@ -12,7 +12,7 @@ constexpr std::array<std::size_t, kPriorities> kClassBytes{6144, 3072, 6144, 307
 }  // namespace
 
 // The copies of one body lie side by side.
-std::size_t Outbox::used(Priority priority, bool with_held_up) const {
+std::size_t Queue::used(Priority priority, bool with_held_up) const {
   std::size_t bytes = 0;
   const Bytes* last = nullptr;
   for (const Outbound& each : waiting_) {
@@ -24,28 +24,28 @@ std::size_t Outbox::used(Priority priority, bool with_held_up) const {
 }
 
 // The low classes are meant to push back.
-std::size_t Outbox::in_the_way(Priority priority) const {
+std::size_t Queue::in_the_way(Priority priority) const {
   const std::size_t all = used(priority, true);
   return is_low(priority) || all > kMostHeldUp ? all : used(priority, false);
 }
 
-bool Outbox::is_held_up(std::optional<DeviceId> to) const {
+bool Queue::is_held_up(std::optional<DeviceId> to) const {
   return std::ranges::any_of(waiting_, [&](const Outbound& each) { return each.to == to && each.held_up; });
 }
 
-void Outbox::set_held_up(DeviceId to, bool held_up) {
+void Queue::set_held_up(DeviceId to, bool held_up) {
   for (Outbound& each : waiting_) {
     if (each.to == to && std::exchange(each.held_up, held_up) != held_up && held_up) freed_ = true;
   }
 }
 
-std::size_t Outbox::room(Priority priority) const {
+std::size_t Queue::room(Priority priority) const {
   const std::size_t most = kClassBytes.at(static_cast<std::size_t>(priority));
   const std::size_t taken = in_the_way(priority);
   return taken == 0 ? kMaxMessageBytes : most - std::min(most, taken + kUpkeep);
 }
 
-bool Outbox::add(Outbound message, bool is_reply) {
+bool Queue::add(Outbound message, bool is_reply) {
   const bool copy = !waiting_.empty() && waiting_.back().body == message.body;
   const std::size_t size = message.body && !copy ? message.body->size() : 0;
   const std::size_t most =
@@ -57,23 +57,23 @@ bool Outbox::add(Outbound message, bool is_reply) {
   return true;
 }
 
-void Outbox::finish(const Outbound& message, bool delivered) {
+void Queue::finish(const Outbound& message, bool delivered) {
   report(message.token, delivered);
   waiting_.erase(waiting_.begin() + (&message - waiting_.data()));
   freed_ = true;
 }
 
-Nanos Outbox::Delay::at(Uptime now) const {
+Nanos Queue::Delay::at(Uptime now) const {
   return mean >> std::min<Nanos>((now - noted) / kDelayHalvesIn, 62);
 }
 
-void Outbox::note_delay(const Outbound& message, Uptime now) {
+void Queue::note_delay(const Outbound& message, Uptime now) {
   Delay& delay = delays_.at(static_cast<std::size_t>(message.priority));
   delay = {delay.at(now) + (now - message.workable - delay.at(now)) / 4, now};
 }
 
 // A wait counts only until its receiver was last heard, or a fall would look like a crowd.
-Nanos Outbox::delay(Priority priority, const NeighbourTable& table, Uptime now) const {
+Nanos Queue::delay(Priority priority, const NeighbourTable& table, Uptime now) const {
   Nanos longest = delays_.at(static_cast<std::size_t>(priority)).at(now);
   for (const Outbound& each : waiting_) {
     const Station* station = each.to && each.priority == priority ? table.find(*each.to) : nullptr;
@@ -82,13 +82,28 @@ Nanos Outbox::delay(Priority priority, const NeighbourTable& table, Uptime now) 
   return longest;
 }
 
-void Outbox::cancel(std::uint64_t token) {
+// On free air nothing waits long, so nobody has rivals or rests.
+Demand Queue::demand(const MacContext& context, Uptime now) const {
+  Demand most = Demand::none;
+  for (const Outbound& each : waiting_) {
+    const bool is_notice = !each.to && each.kind != MessageKind::beacon;
+    const Nanos waited = now - each.workable;
+    // With several channels, news that has only just been held up is not worth stopping stamps for.
+    const bool can_wait = !context.hopping.shared() && (waited < context.pace.period || context.vehicle);
+    if (each.refusals == 0 && !is_notice && waited > context.pace.period / 4)
+      most = std::max(
+          most, can_wait && each.priority == Priority::groups ? Demand::stamps : demand_of(each.priority));
+  }
+  return most;
+}
+
+void Queue::cancel(std::uint64_t token) {
   if (token != 0 && std::erase_if(waiting_, [&](const Outbound& each) { return each.token == token; }) > 0)
     freed_ = true;
   std::erase_if(deliveries_, [&](const Delivery& each) { return each.token == token; });
 }
 
-Outbound* Outbox::head(std::optional<DeviceId> to, Priority priority) {
+Outbound* Queue::head(std::optional<DeviceId> to, Priority priority) {
   Outbound* first = nullptr;
   for (Outbound& each : waiting_) {
     if (each.to != to || each.priority != priority) continue;

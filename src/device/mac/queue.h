@@ -17,10 +17,10 @@ struct Outbound {
   Uptime workable;  ///< When the work that it depends on is done.
   Uptime queued;
   Uptime ready = workable;  ///< The same, and any back-off over.
+  Uptime served = queued;   ///< When its receiver last answered for it.
 
   bool expects_reply = false;
-  bool follows_records = false;
-  int shares = 1;
+  bool is_reply = false;
 
   std::optional<std::uint8_t> serial;  ///< From its first frame on.
   std::size_t next_piece = 0;          ///< The first that its receiver lacks.
@@ -31,7 +31,7 @@ struct Outbound {
   bool held_up = false;  ///< Its receiver has stopped taking pieces.
 };
 
-class Outbox {
+class Queue {
  public:
   /// False if its class has no room. A reply has a little more, so that questions cannot shut replies out.
   bool add(Outbound message, bool is_reply);
@@ -51,6 +51,8 @@ class Outbox {
   void note_delay(const Outbound& message, Uptime now);
   /// See `Air::delay`.
   [[nodiscard]] Nanos delay(Priority priority, const NeighbourTable& table, Uptime now) const;
+  /// The most pressing thing that has been kept waiting, for the next turn to tell.
+  [[nodiscard]] Demand demand(const MacContext& context, Uptime now) const;
   void cancel(std::uint64_t token);
   /// While its messages are held up, they leave their room to other neighbours.
   void set_held_up(DeviceId to, bool held_up);
