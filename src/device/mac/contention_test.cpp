@@ -182,6 +182,14 @@ TEST(Contention, OneLiarCountsAsOneDeviceWithStampsAndStrainsNobody) {
   EXPECT_FALSE(lied_to.contention.review(lied_to.table, lied_to.now));
 }
 
+TEST(Contention, ARestEndsWhenItsRivalsHaveBeenServed) {
+  Neighbourhood crowd(2, 12, Demand::time);
+  crowd.contention.charge(Priority::stamps, crowd.now, 10 * kExchange);
+  EXPECT_GT(crowd.contention.earliest(Priority::stamps), crowd.now + kSecond);
+  for (DeviceId device = 1; device <= 12; ++device) crowd.hear(device, Demand::none);
+  EXPECT_LT(crowd.contention.earliest(Priority::stamps), crowd.now + 10 * kExchange);
+}
+
 TEST(Contention, RivalsThatFallSilentAreSoonForgotten) {
   Neighbourhood tunnel(1, 8, Demand::time);
   EXPECT_TRUE(tunnel.contention.review(tunnel.table, tunnel.now));
