@@ -1,0 +1,62 @@
+# Leaner calls
+
+Seven shares of the air became one rest for each class, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in.
+
+This follows [the first trials](bursts-and-lots.md), and replaces most of the special cases in [counted rivals](counted-rivals.md) and [calls that meet](calls-that-meet.md).
+
+## The problem
+
+Sending had grown a rule for each mine that had gone wrong: seven shares, extra rests for vehicles, for repeats and for crossings, three thresholds for asking first, and a gate that held records back while any stamp was out. A model had shown that a schedule would not do twice as well: most messages have one or two frames, so demand that is told in a beacon comes too late for them. Common slots measured no better than unaligned ones, and standing cells made steady waits half as long again. So the calls stayed, and each rule had to earn its place.
+
+## Where a call goes
+
+A probe in the simulated radio noted each frame's fate at the device that it was for. These are percentages of the frames that left, on one seed.
+
+| | calm tunnel | overloaded gateway | blast, 16 channels | dense, 4 channels | blast, 1 channel |
+| --- | --- | --- | --- | --- | --- |
+| a call was heard | 76 | 42 | 36 | 41 | 43 |
+| its receiver was sending, or with another | 5 | 26 | 24 | 9 | 1 |
+| its cell was not open | 4 | 12 | 14 | 12 | 6 |
+| it met another call for that cell | 4 | 6 | 10 | 11 | 8 |
+| it met other frames | 2 | 10 | 10 | 24 | 36 |
+| it was lost or faded | 9 | 4 | 5 | 4 | 3 |
+| an answer was heard | 84 | 80 | 81 | 73 | 72 |
+
+No cause has much more than a third, so no one change to the calls can double anything. With many channels the radios are the limit, and with few the air.
+
+## Each change by itself
+
+One run differs from the next by more than most changes gain. So they were tried as factorials: each is on in half of 16 to 44 runs, which share their cold starts, and a regression gives its effect. Figures are 100 times the change in the logarithm, so about percent. *Delay* is that of a stamp's messages over one hop, and *records* are the bytes that moved.
+
+| kept | variable | effect |
+| --- | --- | --- |
+| records finish a burst of up to 28 frames | `KEEP` | overloaded gateway: archived +34, p99 wait +38. No effect in a blast or in calm |
+| faded pairs of channels are passed over | `SHUN` | p99 wait -9 at the gateway and -12 in a blast on four channels; records +7 |
+| a question only after a silence, never before a first call | `ASK=2` | delay -6 in that blast, -28 on the dense level and -21 on one channel |
+| timed trains to a receiver that is awake on one channel | `TIMED` | archived +35, delay -14 |
+| receipts do not rest | `REPLY` | delay -26 on the dense level, -18 on one channel |
+| short answers ride on any burst to their receiver | `RIDE`, for that class alone | lossy crowd: the time's delay -11, archived +12 |
+| the time weighs 4.5 alarms | | lossy crowd: median wait -19, within the noise |
+| a wider window after each failure, but a stamp's first two on free air | `WHI` | delay -11 in the blast, +9 at the gateway; -8 in calm for the exception |
+
+| dropped | variable | effect of having it |
+| --- | --- | --- |
+| no rests for stamps, only lots | `RESTHI=0` | p99 wait +13 in the blast; archived -37 on the dense level |
+| a window that widens with the rivals, beside the rests | `AIRLOT` | delay +1 to +29 |
+| calls staggered by 0.2 or 0.4 ms | `STAG=2` | delay -1 to -10, for 5% more current, in calm too. Only for receivers that tell of a queue: nothing |
+| both ends alert for 0.3 s; alert while it has a queue | `ALERT`, `DEMSTIR` | within the noise |
+| records wait while a stamp is out | `PRESS` | delay -7, records -2 at the gateway. It stays only where frames are queued |
+| a pause after each failed call | `PAUSE` | delay +2 to +5 |
+| a relay counts as four devices | `SHARES` | records +10, p99 wait +18: the same as more air for all records |
+| answers for records rest as records | `FOLLOWS` | delay -13, archived -2: a little better than less air for records, but it took a hint from the forwarder |
+| repeats count for more | `REPEATS` | within the noise |
+| 1.6 times the air | `FILL` | delay +10 to +19, and no more records |
+| a crowd never borrows the beacons' channels | `NOLEND` | delay +43 |
+| on one channel, more cells in place of listening throughout | `OVERHEAR=0` | half the current under load, but delay +25 and archived -37 |
+| a receiver waits less after answering a call | `LINGER` | delay +5 |
+
+## Wrong guesses
+
+- **That calls which start together were the thing to cure.** They are a quarter of the votes' calls in calm, as two carriers wake together. But they are a tenth of the rest, and callers on two sides of a receiver cannot sense each other however they are staggered.
+- **That a pair of channels can be judged against its link's mean.** A busy receiver makes every pair look worse than its slower mean, so all were passed over, and the time's messages took twice as long in a lossy crowd. A pair is now judged against the best.
+- **That a rest can be fixed when it is earned.** On two channels, a round of votes made the demands peak for a second. A stamp sent just then rested for five more, with nobody waiting. Rests are now rescaled whenever the rivals are counted: the p99 wait on five seeds fell from 3.7 s to 1.3, where it had been 1.8 before all of this.
