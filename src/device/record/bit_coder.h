@@ -1,11 +1,10 @@
-// Writes fields as bits, or reads them, so that one function states a layout for both.
+// A binary range coder. It writes fields or reads them, so that one function states a layout for both.
 #pragma once
 
 #include <optional>
 #include <span>
 
 #include "common/base/codec.h"
-#include "device/wire/bits.h"
 
 namespace meshtime {
 
@@ -23,39 +22,69 @@ constexpr std::int64_t unfolded(std::uint64_t zigzag) {
 /// A zigzag varint of any size.
 inline std::int64_t read_wrapped(Reader& in) { return unfolded(in.varint()); }
 
-/// Each call takes the value to write, and returns that or the one that it read. A number under 2^`order`
-/// takes `order` + 1 bits, and each doubling little more than one more.
+/// How often a flag has lately been set.
+struct Odds {
+  std::uint8_t in_256 = 128;
+};
+inline constexpr Odds kSeldom{16}, kMostly{240};
+
+/// How many bits a field's numbers have lately had.
+struct Scale {
+  static constexpr int kPartsOfABit = 16;
+
+  constexpr Scale() = default;
+  explicit constexpr Scale(int bits) : parts(static_cast<std::int16_t>(bits * kPartsOfABit)) {}
+  std::int16_t parts = 0;
+};
+
+/// Each call takes the value to write, and returns that or the one that it read. What the odds or the scale
+/// expected takes little room, and they learn from it. So both ends must begin with the same.
 class BitCoder {
  public:
   BitCoder() = default;
   /// Reads untrusted bytes.
-  explicit BitCoder(ByteView bytes) : in_(bytes) {}
+  explicit BitCoder(ByteView bytes);
 
   std::uint64_t bits(std::uint64_t value, unsigned count);
-  bool flag(bool set) { return bits(set ? 1 : 0, 1) != 0; }
+  bool flag(bool set, Odds& odds);
+  /// For a field that is too rare to learn from.
+  bool flag(bool set, const Odds& odds = {}) { return choose(set, odds.in_256); }
   template <class Number>
-  Number natural(Number value, unsigned order, std::uint64_t most) {
-    return static_cast<Number>(bounded(static_cast<std::uint64_t>(value), order, most));
+  Number natural(Number value, int bits, std::uint64_t most) {
+    Scale scale(bits);
+    const std::uint64_t number = coded(static_cast<std::uint64_t>(value), scale);
+    return static_cast<Number>(require(number <= most) ? number : 0);
   }
   /// As its distance from a guess that both ends can make.
-  std::int64_t step(std::int64_t value, std::int64_t guess, unsigned order);
+  std::int64_t step(std::int64_t value, std::int64_t guess, Scale& scale);
+  std::size_t count(std::size_t value, std::size_t guess, Scale& scale, std::size_t most);
   void raw(std::span<std::uint8_t> bytes);
-  void sized(Bytes& bytes, unsigned order, std::size_t most);
+  void sized(Bytes& bytes, int bits, std::size_t most);
 
   /// Once this is given false, the coder is not `ok`.
   bool require(bool holds) { return (sound_ = sound_ && holds); }
-  [[nodiscard]] bool ok() const { return sound_ && (!in_ || in_->ok()); }
+  [[nodiscard]] bool ok() const { return sound_; }
   [[nodiscard]] bool is_reading() const { return in_.has_value(); }
-  /// What was written, padded to a whole byte.
-  Bytes take() { return out_.take(); }
-  /// Moves a reader past the bytes that were read, or fails it.
-  void finish(Reader& in) const;
+  /// A reader has taken just what was written.
+  [[nodiscard]] bool done() const { return sound_ && padding_ == kPadding; }
+  /// Ends the writing. Nothing may follow the bytes in what a reader is given.
+  Bytes take();
 
  private:
-  std::uint64_t bounded(std::uint64_t value, unsigned order, std::uint64_t most);
+  /// The zeros that a reader adds to the bytes.
+  static constexpr int kPadding = 3;
 
-  BitWriter out_;
-  std::optional<BitReader> in_;
+  bool choose(bool set, unsigned in_256);
+  std::uint64_t coded(std::uint64_t value, Scale& scale);
+  void narrow(std::uint32_t start, std::uint32_t size);
+  void shift();
+
+  Bytes out_;
+  std::optional<Reader> in_;
+  /// A writer's lower end of the range, or how far above that a reader's bytes lie.
+  std::uint32_t low_ = 0;
+  std::uint32_t range_ = ~0U;
+  int padding_ = 0;
   bool sound_ = true;
 };
 

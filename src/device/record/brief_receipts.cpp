@@ -1,170 +1,156 @@
 #include "device/record/brief_receipts.h"
 
-#include "device/record/bit_coder.h"
+#include "device/record/testimony.h"
 
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kMaxRuns = 256;
-
-/// Codes a holder's bounds in microseconds. It misses the stamp's by much the same on every scale.
-class BoundsCoder {
- public:
-  explicit BoundsCoder(BitCoder& coder) : coder_(coder) {}
-
-  template <class T>
-  void code(std::optional<Interval<T>>& said, const std::optional<Interval<T>>& stated, unsigned order,
-            Nanos later = 0) {
-    if (!coder_.flag(said.has_value())) return;
-    const auto micros = [](const Interval<T>& bounds) {
-      return Interval<Nanos>{bounds.earliest.ns / kMicrosecond, bounds.latest.ns / kMicrosecond};
-    };
-    if (stated) near_ = micros(*stated);
-    const Interval<Nanos> found =
-        code_micros(micros(said.value_or(Interval<T>{})), later / kMicrosecond, order);
-    said = {{found.earliest * kMicrosecond}, {found.latest * kMicrosecond}};
-  }
-
- private:
-  Interval<Nanos> code_micros(Interval<Nanos> said, Nanos later, unsigned order) {
-    said = {coder_.step(said.earliest, near_.earliest + miss_.earliest + later, order),
-            coder_.step(said.latest, near_.latest + miss_.latest + later, order)};
-    if (!coder_.require(-kMaxReceiptMicros <= said.earliest && said.earliest <= said.latest &&
-                        said.latest <= kMaxReceiptMicros))
-      return {};
-    miss_ = {said.earliest - near_.earliest, said.latest - near_.latest};
-    return said;
-  }
-
-  BitCoder& coder_;
-  Interval<Nanos> near_;
-  Interval<Nanos> miss_;
-};
-
-void code_testimony(BitCoder& coder, Receipt& receipt, const Entry& entry) {
-  if (receipt.version == 1) {
-    Writer out;
-    write_witness(out, receipt);
-    Bytes whole = out.take();
-    coder.sized(whole, 4, kMaxWitnessBytes);
-    Reader in(whole);
-    if (coder.is_reading()) read_witness(in, receipt);
-    coder.require(in.ok() && receipt.version == 1);
-    return;
-  }
-  const Answer stated = entry.stamps.empty() ? Answer{} : entry.stamps[0].answer;
-  ReadingBounds& reading = receipt.reading;
-  receipt.era = coder.natural(receipt.era, 0, ~0U);
-  receipt.gain_ppm = coder.step(receipt.gain_ppm, 0, entry.stamps.size() > 1 ? 5 : 0);
-  coder.require(-kMaxGainPpm <= receipt.gain_ppm && receipt.gain_ppm <= kMaxGainPpm);
-  if (coder.flag(reading.age.has_value())) {
-    const Nanos age = coder.step(reading.age.value_or(0) / kMicrosecond, Nanos{1} << 17U, 18);
-    if (coder.require(-kMaxReceiptMicros <= age && age <= kMaxReceiptMicros))
-      reading.age = age * kMicrosecond;
-  }
-  BoundsCoder bounds(coder);
-  bounds.code(reading.true_interval, stated.true_interval, 4);
-  bounds.code(reading.group_interval, stated.group_interval, 4);
-  bounds.code(reading.interval, stated.interval, 0);
-  bounds.code(receipt.interval, stated.interval, 4, reading.age.value_or(0));
+template <class T>
+std::optional<Interval<Nanos>> in_units(const std::optional<Interval<T>>& bounds, Nanos unit) {
+  if (!bounds) return std::nullopt;
+  return Interval<Nanos>{bounds->earliest.ns / unit, bounds->latest.ns / unit};
 }
 
-void code_proof(BitCoder& coder, Receipt& proof, const Digest& known) {
-  proof.version = static_cast<std::uint8_t>(
-      kReceiptVersion - coder.natural(kReceiptVersion - proof.version, 0, kReceiptVersion - 1));
-  proof.holder = coder.natural(proof.holder, 9, kMaxDevices);
-  coder.raw(proof.signature);
-  if (proof.version != kReceiptVersion) return;
-  if (coder.flag(proof.before != Digest{})) {
-    if (coder.flag(proof.before == known)) {
-      proof.before = known;
-    } else {
-      coder.raw(proof.before);
-    }
-  }
-  proof.later.resize(coder.natural(proof.later.size(), 0, kMaxLaterTestimonies));
-  for (Digest& testimony : proof.later) coder.raw(testimony);
+/// Codes a holder's bounds, in multiples of `unit`. Returns how far they lay from `near`, or else `guess`.
+template <class T>
+Interval<Nanos> code_bounds(BitCoder& coder, std::optional<Interval<T>>& said, std::optional<Interval<Nanos>> near,
+                            Interval<Nanos> guess, Nanos unit, Odds& as_stated, Scale& scale) {
+  if (coder.flag(said.has_value() == near.has_value(), as_stated) != near.has_value()) return guess;
+  const Interval<Nanos> given = in_units(said, unit).value_or(Interval<Nanos>{});
+  const Nanos earliest =
+      coder.step(given.earliest, near.value_or(Interval<Nanos>{}).earliest + guess.earliest, scale);
+  const Nanos latest = coder.step(given.latest, near ? near->latest + guess.latest : earliest, scale);
+  const Nanos most = kMaxReceiptMicros * kMicrosecond / unit;
+  if (!coder.require(-most <= earliest && earliest <= latest && latest <= most)) return guess;
+  said = {{earliest * unit}, {latest * unit}};
+  return near ? Interval<Nanos>{earliest - near->earliest, latest - near->latest} : guess;
 }
 
 }  // namespace
 
-void ReceiptRuns::write_testimony(Writer& out, const Receipt& receipt, const Entry& entry) {
-  auto run = std::ranges::find_if(runs_, [&](const Run& each) {
-    return each.proof.version == kReceiptVersion && each.proof.holder == receipt.holder &&
-           each.end == receipt.before && each.length + receipt.later.size() <= kMaxLaterTestimonies;
-  });
-  if (run == runs_.end()) run = runs_.insert(run, {receipt});
-  run->proof.later = receipt.later;
-  run->proof.signature = receipt.signature;
-  run->end = chain_end(receipt);
-  ++run->length;
-  BitCoder coder;
-  coder.natural(run - runs_.begin(), 1, kMaxRuns);
-  Receipt written = receipt;
-  code_testimony(coder, written, entry);
-  out.raw(coder.take());
-}
+void ReceiptCoder::code_testimony(BitCoder& coder, Receipt& receipt, const Entry& entry, Run& run) {
+  const Answer stated = entry.stamps.empty() ? Answer{} : entry.stamps[0].answer;
+  ReadingBounds& reading = receipt.reading;
+  receipt.era = era_ = static_cast<std::uint32_t>(coder.count(receipt.era, era_, eras_, ~0U));
+  if (entry.stamps.size() > 1 || coder.flag(receipt.gain_ppm != 0, Odds{1}))
+    receipt.gain_ppm = gain_ppm_ = coder.step(receipt.gain_ppm, gain_ppm_, gains_);
+  if (!coder.require(-kMaxGainPpm <= gain_ppm_ && gain_ppm_ <= kMaxGainPpm)) return;
 
-void ReceiptRuns::write_proofs(Writer& out, const Digest& known) const {
-  BitCoder coder;
-  coder.natural(runs_.size(), 2, kMaxRuns);
-  for (Run run : runs_) code_proof(coder, run.proof, known);
-  out.raw(coder.take());
-}
+  const auto code_scale = [&](auto& said, const auto& near, Miss guess, std::size_t scale, Nanos unit = kMicrosecond) {
+    return code_bounds(coder, said, in_units(near, unit), guess, unit, is_as_stated_.at(scale), edges_.at(scale));
+  };
+  code_scale(reading.true_interval, stated.true_interval, {}, 0);
+  const Miss group = code_scale(reading.group_interval, stated.group_interval, {}, 1);
+  const Miss mesh = code_scale(reading.interval, stated.interval,
+                               {group.earliest + run.beyond_group.earliest, group.latest + run.beyond_group.latest}, 2);
+  const auto beyond = [](Nanos miss) { return std::clamp(miss, -kMaxReceiptMicros, kMaxReceiptMicros); };
+  run.beyond_group = {beyond(mesh.earliest - group.earliest), beyond(mesh.latest - group.latest)};
 
-void ReceiptRuns::read_proofs(Reader& in, const Digest& known) {
-  BitCoder coder(in.rest());
-  for (auto left = coder.natural(std::size_t{0}, 2, kMaxRuns); left > 0 && coder.ok(); --left) {
-    Run& run = runs_.emplace_back();
-    code_proof(coder, run.proof, known);
-    run.end = run.proof.before;
+  Nanos unit = kMicrosecond;
+  if (coder.flag(reading.age.has_value(), has_age_)) {
+    const Nanos given = reading.age.value_or(0);
+    if (coder.flag(with_rough_arrival(receipt) == receipt, is_rounded_))
+      unit <<= coder.natural(std::countr_zero(static_cast<std::uint64_t>(arrival_unit(given) / kMicrosecond)), 4, 40);
+    const Nanos units = coder.step(given / unit, age_ / unit, ages_);
+    if (!coder.require(units >= -kMaxReceiptMicros * kMicrosecond / unit && units <= kMaxReceiptMicros * kMicrosecond / unit)) return;
+    reading.age = age_ = units * unit;
   }
-  coder.finish(in);
+  const Nanos later = reading.age.value_or(0) / unit;
+  code_scale(receipt.interval, reading.interval ? reading.interval : stated.interval, {later - 1, later + 1}, 3, unit);
 }
 
-void ReceiptRuns::read_testimony(Reader& in, const Entry& entry, const Digest& hash) {
-  BitCoder coder(in.rest());
-  const auto place = coder.natural(std::size_t{0}, 1, kMaxRuns);
-  if (place >= runs_.size()) return in.fail();
-  Run& run = runs_[place];
-  Receipt receipt{entry.log, entry.seq, hash, run.proof.holder};
-  receipt.version = run.proof.version;
-  code_testimony(coder, receipt, entry);
-  coder.require(run.length++ + run.proof.later.size() <=
-                (receipt.version == kReceiptVersion ? kMaxLaterTestimonies : 0));
-  coder.finish(in);
-  if (!in.ok()) return;
-  receipt.signature = run.proof.signature;
-  receipt.before = run.end;
-  run.end = chain_end(receipt);
-  read_.push_back(std::move(receipt));
-  run_of_.push_back(place);
-}
-
-std::vector<Receipt> ReceiptRuns::take() {
-  for (std::size_t i = read_.size(); i-- > 0;) {
-    std::vector<Digest>& later = runs_[run_of_[i]].proof.later;
-    read_[i].later = later;
-    later.insert(later.begin(), testimony_digest(read_[i]));
+std::size_t ReceiptCoder::code_run(BitCoder& coder, const Receipt& receipt, std::size_t guess) {
+  const auto is_extended = [&](const Run& run) {
+    return run.proof.version == kReceiptVersion && receipt.version == kReceiptVersion &&
+           run.proof.holder == receipt.holder && run.end == receipt.before;
+  };
+  const auto found = std::find_if(runs_.rbegin(), runs_.rend(), is_extended);
+  Run run{receipt};
+  if (!runs_.empty() && coder.flag(found != runs_.rend(), extends_)) {
+    const std::size_t place = coder.count(static_cast<std::size_t>(runs_.rend() - found) - 1, guess, places_, runs_.size() - 1);
+    coder.require(runs_[place].proof.version == kReceiptVersion);
+    if (!coder.flag(runs_[place].length + receipt.later.size() > kMaxLaterTestimonies, Odds{4})) return place;
+    run = runs_[place];
+    run.proof.before = run.end;
+  } else {
+    Receipt& proof = run.proof;
+    proof.version = coder.flag(proof.version == kReceiptVersion, Odds{252}) ? kReceiptVersion : kReceiptVersion - 1;
+    proof.holder = coder.natural(proof.holder, 9, kMaxDevices);
+    if (proof.version == kReceiptVersion && coder.flag(proof.before != Digest{})) {
+      known_ != Digest{} && coder.flag(proof.before == known_) ? void(proof.before = known_) : coder.raw(proof.before);
+    }
   }
-  return std::move(read_);
+  runs_.push_back({run.proof, run.proof.before, 0, run.beyond_group});
+  return runs_.size() - 1;
+}
+
+std::size_t ReceiptCoder::code(BitCoder& coder, std::span<const Receipt> receipts, const Entry& entry, const Digest& hash) {
+  const std::size_t usual = count_;
+  count_ = coder.count(receipts.size(), count_, counts_, kMaxReceiptsSent);
+  const std::size_t first = coded_.size();
+  for (std::size_t i = 0; i < count_ && coder.ok(); ++i) {
+    const Receipt given = coder.is_reading() ? Receipt{} : receipts[i];
+    const std::size_t place = code_run(coder, given, i < usual && first >= usual ? coded_[first - usual + i].second : 0);
+    Run& run = runs_[place];
+    Receipt receipt = coder.is_reading() ? Receipt{entry.log, entry.seq, hash} : given;
+    receipt.holder = run.proof.holder;
+    receipt.version = run.proof.version;
+    receipt.before = run.end;
+    code_testimony(coder, receipt, entry, run);
+    coder.require(coder.is_reading() || (receipt == given && given.hash == hash));
+    run.proof.later = given.later;
+    run.proof.signature = given.signature;
+    run.end = chain_end(receipt);
+    ++run.length;
+    coded_.emplace_back(std::move(receipt), place);
+  }
+  return count_;
+}
+
+std::vector<Receipt> ReceiptCoder::finish(BitCoder& coder) {
+  for (Run& run : runs_) {
+    coder.raw(run.proof.signature);
+    const std::size_t most = run.proof.version == kReceiptVersion ? kMaxLaterTestimonies + 1 : 1;
+    run.proof.later.resize(coder.natural(run.proof.later.size(), 0, kMaxLaterTestimonies));
+    if (!coder.require(run.length + run.proof.later.size() <= most)) return {};
+    for (Digest& testimony : run.proof.later) coder.raw(testimony);
+  }
+  std::vector<Receipt> receipts(coder.is_reading() ? coded_.size() : 0);
+  for (std::size_t i = receipts.size(); i-- > 0;) {
+    Receipt& proof = runs_[coded_[i].second].proof;
+    receipts[i] = std::move(coded_[i].first);
+    receipts[i].signature = proof.signature;
+    receipts[i].later = proof.later;
+    proof.later.insert(proof.later.begin(), testimony_digest(receipts[i]));
+  }
+  return receipts;
 }
 
 void write_short_receipt(Writer& out, const Receipt& receipt, const Entry& entry, const Digest& known) {
-  ReceiptRuns runs;
-  Writer testimony;
-  runs.write_testimony(testimony, receipt, entry);
-  runs.write_proofs(out, known);
-  out.raw(testimony.view());
+  BitCoder coder;
+  ReceiptCoder receipts(known);
+  receipts.code(coder, {&receipt, 1}, entry, receipt.hash);
+  receipts.finish(coder);
+  // Its length tells the two forms apart.
+  const Bytes bytes = coder.ok() ? coder.take() : encode_receipt(receipt);
+  out.varint(2 * bytes.size() + (coder.ok() ? 0 : 1));
+  out.raw(bytes);
 }
 
 Receipt read_short_receipt(Reader& in, const Entry& entry, const Digest& hash, const Digest& known) {
-  ReceiptRuns runs;
-  runs.read_proofs(in, known);
-  runs.read_testimony(in, entry, hash);
-  Receipt receipt = in.ok() ? runs.take()[0] : Receipt{};
-  if (!receipt.later.empty()) in.fail();
-  return receipt;
+  const std::size_t head = in.varint(2 * in.rest().size());
+  const ByteView bytes = in.raw(head / 2);
+  std::optional<Receipt> receipt;
+  if (head % 2 != 0) {
+    receipt = decode_receipt(bytes);
+  } else {
+    BitCoder coder(bytes);
+    ReceiptCoder receipts(known);
+    receipts.code(coder, {}, entry, hash);
+    if (const auto read = receipts.finish(coder); coder.done() && read.size() == 1) receipt = read[0];
+  }
+  if (!receipt || !receipt->later.empty() || !receipt->is_for(entry.log, entry.seq, hash)) in.fail();
+  return receipt.value_or(Receipt{});
 }
 
 }  // namespace meshtime

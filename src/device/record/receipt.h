@@ -51,6 +51,9 @@ struct Receipt {
   Digest before{};            ///< The chain's end before this testimony; zeros if this begins it.
   std::vector<Digest> later;  ///< The digests of those after it, up to the one that was signed.
 
+  [[nodiscard]] bool is_for(const LogId& of, Seq place, const Digest& entry) const {
+    return log == of && seq == place && hash == entry;
+  }
   friend bool operator==(const Receipt&, const Receipt&) = default;
 };
 

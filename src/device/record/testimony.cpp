@@ -1,11 +1,14 @@
 #include "device/record/testimony.h"
 
+#include <bit>
+
 namespace meshtime {
 namespace {
 
 /// A receipt says nothing of a reading further than this from the first stamp's.
 constexpr Nanos kFurthestReading = 1000 * kSecond;
 constexpr Nanos kMillion = 1'000'000;
+constexpr std::uint64_t kUnitsInAnAge = 64;
 
 std::optional<Nanos> step_from_first(const Entry& entry, const Stamp& stamp) {
   const Counter first = entry.stamps.front().answer.counter;
@@ -111,7 +114,22 @@ Receipt testify(const Entry& entry, const Digest& hash, DeviceId holder, const A
     vouch(receipt, entry, era, seen);
     receipt.reading.age = on_arrival.counter - seen.front().answer.counter;
   }
-  return fitted(receipt);
+  return fitted(with_rough_arrival(fitted(receipt)));
+}
+
+Nanos arrival_unit(Nanos age) {
+  const auto micros = static_cast<std::uint64_t>(std::clamp<Nanos>(age, 0, kFurthestReading) / kMicrosecond);
+  return static_cast<Nanos>(std::bit_floor(micros / kUnitsInAnAge | 1U)) * kMicrosecond;
+}
+
+Receipt with_rough_arrival(Receipt receipt) {
+  std::optional<Nanos>& age = receipt.reading.age;
+  if (!age) return receipt;
+  age = divide_up(*age, arrival_unit(*age)) * arrival_unit(*age);
+  const Nanos unit = arrival_unit(*age);
+  if (auto& held = receipt.interval)
+    held = {{divide_down(held->earliest.ns, unit) * unit}, {divide_up(held->latest.ns, unit) * unit}};
+  return receipt;
 }
 
 ReadingBounds bounds_at_stamp(const Receipt& receipt, const Entry& entry, std::size_t index) {

@@ -61,8 +61,11 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   Thread fresh;
   Thread& thread = continued ? threads_[sender] : fresh;
   if (request->log) thread.turn_to(*request->log);
-  auto entries =
-      request->log || thread.last ? read_entries(request->entries, thread, context_) : std::nullopt;
+  const bool for_an_archive = proven && packet.heading.rule == net::Heading::Rule::inward;
+  auto entries = request->log || thread.has_begun()
+                     ? read_entries(request->entries, thread, context_,
+                                    for_an_archive ? Checks::last_of_a_run : Checks::each)
+                     : std::nullopt;
   if (!entries) {
     forwarder_.send(packet.reply(Topic::answer, start_reply(Reply::lacks).take()));
     return std::nullopt;
@@ -72,7 +75,7 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
                 Challenge::of(sender, thread.log, packet.body, context_.scheme()),
                 std::move(*entries),
                 from,
-                thread.chain && thread.chain->is_shared ? thread.chain->end : Digest{},
+                thread.chain.shared,
                 proven ? sender : kUnproven};
 }
 
@@ -80,10 +83,11 @@ void RequestReader::chain(Receipt& receipt, const Entry& entry) {
   Thread& thread = threads_[entry.log.device];
   // The key that signs a run must be live in the roster of each of its entries.
   const std::uint32_t version = context_.roster().version();
-  if (thread.chain && thread.log == entry.log && thread.chain->roster_version == version &&
-      entry.terms.roster_version == version)
-    receipt.before = thread.chain->end;
-  thread.note(receipt, entry);
+  if (thread.log != entry.log) return;
+  if (thread.chain.roster_version != version || entry.terms.roster_version != version) thread.chain = {};
+  receipt.before = thread.chain.latest;
+  thread.chain.latest = chain_end(receipt);
+  thread.chain.roster_version = entry.terms.roster_version;
 }
 
 int Holder::rivals() const {

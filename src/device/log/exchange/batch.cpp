@@ -2,32 +2,30 @@
 
 #include <algorithm>
 
+#include "device/record/record.h"
+
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxEntries = 64;
-/// Added to the number of receipts, in an entry's first byte.
-constexpr std::size_t kIsPacked = kMaxReceiptsSent + 1;
-constexpr std::size_t kExtendsChain = 2 * kIsPacked;
+/// Of a batch's first number, below the count of its packed entries.
+constexpr std::size_t kQuotesAnEnd = 1, kIsAhead = 2, kOnePacked = 4;
+constexpr Odds kHasMore{200};
 
 std::uint16_t quote_of(const Digest& end) { return Reader(end).word<std::uint16_t>(); }
 
-std::optional<OpenedEntry> read_brief_form(Reader& in, const Thread& thread, Context& context) {
-  const auto find = [&](const ShortTag& tag) {
-    const auto sent =
-        std::ranges::find(thread.blobs, tag, [](const Blob& blob) { return short_tag(blob.tag); });
-    return sent != thread.blobs.end() ? sent->bytes : context.find_common(tag);
-  };
-  const auto entry =
-      read_brief(in, thread.log, thread.last ? &*thread.last : nullptr, find, context.roster());
-  if (!entry) return std::nullopt;
-  const Scheme& scheme = context.scheme();
-  std::vector<Blob> blobs{make_blob(pack_terms(entry->terms), scheme)};
-  for (const SharedBytes& part : entry->parts) blobs.push_back({tag_of(*part, scheme), part});
-  return open_entry(make_blob(pack_entry(*entry, blobs), scheme), blobs, context.roster());
+std::span<const Receipt> receipts_sent(const StoredEntry& entry) {
+  return std::span(entry.receipts).first(std::min(entry.receipts.size(), kMaxReceiptsSent));
 }
 
-std::optional<OpenedEntry> read_packed_form(Reader& in, const Thread& thread, const Context& context) {
+/// The holder's side of a chain follows what the issuer says of its own.
+void read_chain(Reader& in, std::size_t head, Chain& chain) {
+  const auto quote = (head & kQuotesAnEnd) != 0 ? std::optional(in.word<std::uint16_t>()) : std::nullopt;
+  if (quote != quote_of(chain.shared)) chain.shared = quote == quote_of(chain.latest) ? chain.latest : Digest{};
+  if ((head & kIsAhead) == 0) chain.latest = chain.shared;
+}
+
+std::optional<StoredEntry> read_packed(Reader& in, Thread& thread, const Context& context) {
   const ByteView packed = in.sized();
   const std::optional<PackedHead> head = peek_packed(packed);
   if (!head || head->log != thread.log) return std::nullopt;
@@ -38,91 +36,138 @@ std::optional<OpenedEntry> read_packed_form(Reader& in, const Thread& thread, co
     blobs.push_back(known != nullptr ? *known : make_blob({bytes.begin(), bytes.end()}, context.scheme()));
     if (blobs.back().tag != tag) return std::nullopt;
   }
-  return open_entry(make_blob({packed.begin(), packed.end()}, context.scheme()), std::move(blobs),
-                    context.roster());
+  thread.blobs = blobs;
+  auto open = open_entry(make_blob({packed.begin(), packed.end()}, context.scheme()), std::move(blobs),
+                         context.roster(), Check::none);
+  if (!open) return std::nullopt;
+  StoredEntry entry{std::move(*open)};
+  for (std::size_t left = in.varint(kMaxReceiptsSent); left > 0; --left) {
+    const std::optional<Receipt> receipt = decode_receipt(in.sized());
+    if (!receipt || !receipt->is_for(thread.log, entry.parcel.seq, entry.parcel.hash)) return std::nullopt;
+    entry.receipts.push_back(*receipt);
+  }
+  return in.ok() ? std::optional(std::move(entry)) : std::nullopt;
+}
+
+/// Empty on any failure.
+std::vector<StoredEntry> read_briefs(ByteView bytes, Thread& thread, Context& context) {
+  BitCoder coder(bytes);
+  const bool goes_on = coder.flag(false);
+  if (goes_on && !thread.brief) return {};
+  BriefCoder brief = goes_on ? *thread.brief : BriefCoder();
+  const CommonParts common{.find = [&](const ShortTag& tag) { return context.find_common(tag); }};
+  const Scheme& scheme = context.scheme();
+  ReceiptCoder receipts;
+  std::vector<StoredEntry> entries;
+  for (bool more = true; more; more = coder.flag(false, kHasMore)) {
+    const std::optional<Entry> entry = brief.read(coder, thread.log, common, context.roster());
+    if (!entry || entries.size() == kMaxEntries) return {};
+    std::vector<Blob> blobs{make_blob(pack_terms(entry->terms), scheme)};
+    for (const SharedBytes& part : entry->parts) blobs.push_back({tag_of(*part, scheme), part});
+    auto open = open_entry(make_blob(pack_entry(*entry, blobs), scheme), blobs, context.roster(), Check::none);
+    if (!open) return {};
+    brief.link(open->parcel.hash);
+    const std::size_t count = receipts.code(coder, {}, open->entry, open->parcel.hash);
+    entries.push_back({std::move(*open), std::vector<Receipt>(count)});
+  }
+  std::vector<Receipt> all = receipts.finish(coder);
+  if (!coder.done()) return {};
+  auto next = all.begin();
+  for (StoredEntry& entry : entries) {
+    for (Receipt& receipt : entry.receipts) receipt = std::move(*next++);
+  }
+  thread.brief = std::make_shared<const BriefCoder>(std::move(brief));
+  return entries;
 }
 
 }  // namespace
 
 void Thread::turn_to(const LogId& next) {
-  if (std::exchange(log, next) == next) return;
-  last.reset();
-  chain.reset();
+  if (log != next) *this = {next};
 }
 
-void Thread::note(const Receipt& receipt, const Entry& entry) {
-  if (entry.log == log) chain = {chain_end(receipt), entry.seq, entry.terms.roster_version};
+bool BatchWriter::add_brief(const StoredEntry& entry, Thread& thread, const Known& known, const Roster& roster) {
+  brief_ ? brief_->flag(true, kHasMore) : brief_.emplace().flag(thread.brief != nullptr);
+  const CommonParts common{.tag_if_known = [&](const SharedBytes& part) {
+    const auto blob = std::ranges::find(entry.parcel.blobs, *part, [](const Blob& one) -> const Bytes& { return *one.bytes; });
+    return known && blob != entry.parcel.blobs.end() && known(*blob) ? std::optional(short_tag(blob->tag)) : std::nullopt;
+  }};
+  BriefCoder brief = thread.brief ? *thread.brief : BriefCoder();
+  if (!brief.write(*brief_, entry.entry, common, roster)) return false;
+  brief.link(entry.parcel.hash);
+  receipts_.code(*brief_, receipts_sent(entry), entry.entry, entry.parcel.hash);
+  if (brief_->ok()) thread.brief = std::make_shared<const BriefCoder>(std::move(brief));
+  return brief_->ok();
 }
 
-void Thread::note(const OpenedEntry& open) {
-  last = as_predecessor(open.entry, open.parcel.hash);
-  for (const Blob& blob : open.parcel.blobs) {
-    std::erase_if(blobs, [&](const Blob& old) { return old.tag == blob.tag; });
-    if (blobs.size() == kMaxBlobs) blobs.erase(blobs.begin());
-    blobs.push_back(blob);
+void BatchWriter::add_packed(const StoredEntry& entry, Thread& thread) {
+  ++packed_count_;
+  packed_.sized(*entry.parcel.packed.bytes);
+  for (const Blob& blob : entry.parcel.blobs)
+    packed_.sized(find_blob(thread.blobs, blob.tag) != nullptr ? ByteView() : *blob.bytes);
+  thread.blobs = entry.parcel.blobs;
+  packed_.varint(receipts_sent(entry).size());
+  for (const Receipt& receipt : receipts_sent(entry)) packed_.sized(encode_receipt(receipt));
+}
+
+void BatchWriter::finish(const Chain& chain) {
+  const bool quotes = chain.shared != Digest{};
+  Writer out;
+  out.varint(packed_count_ * kOnePacked + (chain.is_ahead ? kIsAhead : 0) + (quotes ? kQuotesAnEnd : 0));
+  if (quotes) out.word(quote_of(chain.shared));
+  out.raw(packed_.view());
+  if (std::optional<BitCoder> coder = brief_) {
+    coder->flag(false, kHasMore);
+    receipts_.finish(*coder);
+    out.raw(coder->take());
   }
+  bytes_ = out.take();
 }
 
 bool BatchWriter::add(const StoredEntry& entry, Form form, Thread& thread, const Known& known,
                       const Roster& roster, std::size_t room) {
-  const std::vector<Blob>& blobs = entry.parcel.blobs;
-  const auto was_sent = [&](const Blob& blob) { return find_blob(thread.blobs, blob.tag) != nullptr; };
-  const auto is_known = [&](std::size_t part) {
-    return was_sent(blobs[part + 1]) || (form == Form::lean && known(blobs[part + 1]));
-  };
-  const auto brief = form == Form::packed
-                         ? std::nullopt
-                         : write_brief(entry.entry, thread.last ? &*thread.last : nullptr, is_known, roster);
-  const std::size_t receipts = std::min(entry.receipts.size(), kMaxReceiptsSent);
-  Writer out;
-  out.varint(receipts + (brief ? 0 : kIsPacked) + (thread.chain ? kExtendsChain : 0));
-  if (thread.chain) out.word(quote_of(thread.chain->end));
-  brief ? out.raw(*brief) : out.sized(*entry.parcel.packed.bytes);
-  for (std::size_t i = 0; !brief && i < blobs.size(); ++i)
-    out.sized(was_sent(blobs[i]) ? ByteView() : *blobs[i].bytes);
-  ReceiptRuns runs = runs_;
-  for (std::size_t i = 0; i < receipts; ++i) runs.write_testimony(out, entry.receipts[i], entry.entry);
-  Writer proofs;
-  runs.write_proofs(proofs);
-  if (proofs.view().size() + entries_.size() + out.view().size() > room) return false;
-  runs_ = std::move(runs);
-  proofs_ = proofs.take();
-  entries_.insert(entries_.end(), out.view().begin(), out.view().end());
-  thread.note(entry);
+  BatchWriter longer = *this;
+  Thread further = thread;
+  if (form == Form::packed || !longer.add_brief(entry, further, form == Form::lean ? known : Known(), roster)) {
+    longer = *this;
+    longer.add_packed(entry, further);
+  }
+  longer.finish(thread.chain);
+  if (longer.size() > room) return false;
+  *this = std::move(longer);
+  thread = std::move(further);
   return true;
 }
 
-Bytes BatchWriter::bytes() const {
-  Bytes all = proofs_;
-  all.insert(all.end(), entries_.begin(), entries_.end());
-  return all;
-}
-
-std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context) {
+std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context,
+                                                     Checks checks) {
   std::vector<StoredEntry> entries;
-  ReceiptRuns runs;
+  if (bytes.empty()) return entries;
   Reader in(bytes);
-  if (!bytes.empty()) runs.read_proofs(in);
-  while (!in.done()) {
-    const std::size_t first = in.varint(2 * kExtendsChain - 1);
-    const auto quoted = (first & kExtendsChain) != 0 ? std::optional(in.word<std::uint16_t>()) : std::nullopt;
-    if (!quoted) thread.chain.reset();
-    if (thread.chain) thread.chain->is_shared = quoted == quote_of(thread.chain->end);
-    auto open = (first & kIsPacked) != 0 ? read_packed_form(in, thread, context)
-                                         : read_brief_form(in, thread, context);
-    if (!open || entries.size() == kMaxEntries) return std::nullopt;
-    StoredEntry& entry = entries.emplace_back(StoredEntry{std::move(*open)});
-    entry.receipts.resize(first % kIsPacked);
-    for (std::size_t i = 0; i < entry.receipts.size(); ++i)
-      runs.read_testimony(in, entry.entry, entry.parcel.hash);
-    if (!in.ok()) return std::nullopt;
-    thread.note(entry);
+  Thread further = thread;
+  const std::size_t head = in.varint((kMaxEntries + 1) * kOnePacked - 1);
+  read_chain(in, head, further.chain);
+  while (entries.size() < head / kOnePacked) {
+    auto entry = read_packed(in, further, context);
+    if (!entry) return std::nullopt;
+    entries.push_back(std::move(*entry));
   }
-  std::vector<Receipt> receipts = runs.take();
-  auto next = receipts.begin();
-  for (StoredEntry& entry : entries) {
-    for (Receipt& receipt : entry.receipts) receipt = std::move(*next++);
+  if (!in.done()) {
+    std::vector<StoredEntry> briefs = read_briefs(in.rest(), further, context);
+    if (briefs.empty() || entries.size() + briefs.size() > kMaxEntries) return std::nullopt;
+    for (StoredEntry& brief : briefs) {
+      const auto later = std::ranges::find_if(entries, [&](const StoredEntry& one) { return one.parcel.seq > brief.parcel.seq; });
+      entries.insert(later, std::move(brief));
+    }
   }
+  const DeviceId issuer = thread.log.device;
+  for (auto one = entries.begin(); one != entries.end(); ++one) {
+    const bool is_linked = one + 1 != entries.end() && one[1].entry.previous == one->parcel.hash;
+    if ((checks == Checks::each || !is_linked) &&
+        !context.roster().verify_past(issuer, signed_bytes(issuer, one->payload), one->entry.signature))
+      return std::nullopt;
+  }
+  thread = std::move(further);
   return entries;
 }
 

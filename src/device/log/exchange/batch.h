@@ -6,9 +6,6 @@
 
 namespace meshtime {
 
-/// Of one entry.
-inline constexpr std::size_t kMaxReceiptsSent = 3;
-
 /// How much the sender takes for granted. It goes one step on each time that the receiver lacks something.
 enum class Form : std::uint8_t {
   lean,    ///< The receiver has the last entry that was sent to it, and the usual evidence.
@@ -16,26 +13,28 @@ enum class Form : std::uint8_t {
   packed,  ///< It has nothing.
 };
 
+/// A holder's chain of receipts for one log, as its issuer and that holder each know it.
+struct Chain {
+  Digest shared{};  ///< The end of the last receipt that the issuer has; zeros to begin another chain.
+  Digest latest{};  ///< The holder's alone: the end that its next receipt extends.
+  /// The issuer's alone: it awaits an earlier receipt, which the next should extend.
+  bool is_ahead = false;
+  Seq seq = 0;                       ///< The issuer's: that of the last receipt.
+  std::uint32_t roster_version = 0;  ///< The holder's: that of its entry.
+};
+
 /// What two devices both remember of the entries that have passed between them.
 struct Thread {
-  static constexpr std::size_t kMaxBlobs = 20;
-
   LogId log;
-  std::optional<Predecessor> last;
-  std::vector<Blob> blobs;  ///< Most recently used last.
-  /// The last receipt that passed. The sender of entries keeps it only while it wants the next to extend it.
-  struct Chain {
-    Digest end{};
-    Seq seq = 0;
-    std::uint32_t roster_version = 0;
-    bool is_shared = false;  ///< The sender has shown that it knows `end`.
-  };
-  std::optional<Chain> chain;
+  std::shared_ptr<const BriefCoder> brief;  ///< Null until an entry has passed in that form.
+  std::vector<Blob> blobs;                  ///< Of the last one that passed packed.
+  Chain chain;
 
   /// Goes on with this log, or with another.
   void turn_to(const LogId& next);
-  void note(const OpenedEntry& open);
-  void note(const Receipt& receipt, const Entry& entry);
+  [[nodiscard]] bool has_begun() const { return brief || !blobs.empty(); }
+  /// The other end may not have the last entries.
+  void forget() { *this = {.log = log, .chain = chain}; }
 };
 
 class BatchWriter {
@@ -46,19 +45,34 @@ class BatchWriter {
   /// False, with nothing changed, if the batch would then be larger than `room`.
   bool add(const StoredEntry& entry, Form form, Thread& thread, const Known& known, const Roster& roster,
            std::size_t room = SIZE_MAX);
-  [[nodiscard]] std::size_t size() const { return proofs_.size() + entries_.size(); }
+  [[nodiscard]] std::size_t size() const { return bytes_.size(); }
   /// Empty if no entry was added.
-  [[nodiscard]] Bytes bytes() const;
+  [[nodiscard]] const Bytes& bytes() const { return bytes_; }
 
  private:
-  ReceiptRuns runs_;
-  Bytes proofs_;
-  Bytes entries_;
+  bool add_brief(const StoredEntry& entry, Thread& thread, const Known& known, const Roster& roster);
+  void add_packed(const StoredEntry& entry, Thread& thread);
+  void finish(const Chain& chain);
+
+  std::size_t packed_count_ = 0;
+  Writer packed_;
+  std::optional<BitCoder> brief_;
+  ReceiptCoder receipts_;
+  Bytes bytes_;
+};
+
+/// Whose signatures a reader checks.
+enum class Checks : std::uint8_t {
+  each,
+  /// The last of each run of entries, whose links prove the rest but for their signatures. It is for one that
+  /// hands them to an archive, which checks those.
+  last_of_a_run,
 };
 
 /// Takes untrusted bytes. Absent unless each entry is whole, of the thread's log, and signed by its issuer.
 /// The receipts are not verified.
-std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context);
+std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context,
+                                                     Checks checks = Checks::each);
 
 /// Checks each signature once, however many receipts share it.
 void drop_forged_receipts(std::vector<StoredEntry>& entries, const Roster& roster);
