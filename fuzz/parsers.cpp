@@ -170,30 +170,45 @@ void messages(ByteView input) {
 void brief_forms(ByteView input) {
   const Roster& roster = *sample_roster();
   const auto bytes = std::make_shared<const Bytes>(input.begin(), input.end());
-  const auto find = [&](const ShortTag&) { return SharedBytes(bytes); };
+  const CommonParts common{[](const SharedBytes&) { return std::nullopt; },
+                           [&](const ShortTag&) { return SharedBytes(bytes); }};
   Entry entry;
   allowing_refusal([&] { entry = decode_record(input).entry; });
-  const Predecessor before = as_predecessor(entry, {});
-  Reader in(input);
-  (void)read_brief(in, {}, &before, find, roster);
+  BitCoder bits(input);
+  BriefCoder briefs;
+  ReceiptCoder receipts;
+  for (int count = 0; count < 8; ++count) {
+    const std::optional<Entry> read = briefs.read(bits, {}, common, roster);
+    if (!read) break;
+    receipts.code(bits, {}, *read, {});
+  }
+  for (const Receipt& receipt : receipts.finish(bits))
+    ensure(!bits.ok() || decode_receipt(encode_receipt(receipt)) == receipt, "a run's receipts can be stored");
 
-  BearingCoder writer(roster);
-  BearingCoder reader(roster);
-  for (BearingCoder* end : {&writer, &reader}) end->turn_to(before.answer);
+  PartCoder writer;
+  PartCoder reader;
+  entry.parts.resize(std::min(entry.parts.size(), kMaxParts - 1));
   entry.parts.push_back(bytes);
-  for (const SharedBytes& exact : entry.parts) {
-    const SharedBytes part = lean_part(exact, std::ssize(input) * 100, roster);
+  const Answer answer = entry.stamps.empty() ? Answer{} : entry.stamps[0].answer;
+  for (const Nanos width : {std::ssize(input) * 100, std::ssize(input) * 400}) {
+    std::vector<SharedBytes> parts;
+    for (const SharedBytes& exact : entry.parts) parts.push_back(lean_part(exact, width, roster));
     BitCoder out;
-    if (!writer.code(out, part)) break;
+    writer.code(out, parts, answer, common, roster);
+    if (!out.ok()) break;
     const Bytes coded = out.take();
     BitCoder back(coded);
-    const SharedBytes again = reader.code(back, nullptr);
-    ensure(again && *again == *part, "a part comes back");
+    std::vector<SharedBytes> again;
+    reader.code(back, again, answer, common, roster);
+    const auto is_same = [](const SharedBytes& one, const SharedBytes& other) { return *one == *other; };
+    ensure(back.done() && std::ranges::equal(parts, again, is_same), "parts come back");
   }
-  BitCoder bits(input);
-  (void)reader.code(bits, nullptr);
+  // A reader that has met real parts goes on to read anything.
+  BitCoder more(input);
+  std::vector<SharedBytes> any;
+  reader.code(more, any, answer, common, roster);
 
-  in = Reader(input);
+  Reader in(input);
   Receipt receipt = read_short_receipt(in, entry, {});
   if (in.ok())
     ensure(decode_receipt(encode_receipt(receipt)) == receipt, "a receipt that was read can be stored");

@@ -237,6 +237,7 @@ void Station::take_cable() {
     const std::uint64_t token = cable.archiving.front().what.token;
     std::optional<LogHolding> holding;
     if (ArchiveBatch& batch = cable.archiving.front().what; cable.up) {
+      drop_unsigned_entries(batch, *world_.newest);
       holding = cable.tallies[batch.log].add(batch);
       for (const Custody& change : custody_of_archived(batch.rows, device_, now_))
         logbook_.custody.push_back(change);

@@ -7,6 +7,9 @@
 
 namespace meshtime {
 
+/// Removes the entries that their issuer has not signed, as a real archive does.
+void drop_unsigned_entries(ArchiveBatch& batch, const Roster& roster);
+
 /// It takes them in any order.
 class ArchiveTally {
  public:

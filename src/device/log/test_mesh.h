@@ -364,6 +364,7 @@ class LogMesh {
           node.now());
     }
     if (node.refuses == batch.log.device) batch.rows.clear();
+    drop_unsigned_entries(batch, *roster);
     if (node.verifies) std::erase_if(batch.rows, [&](const Row& row) { return is_forged(row); });
     if (!node.discards) node.archive.apply({.puts = batch.rows});
     for (const Row& row : batch.rows) {

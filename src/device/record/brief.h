@@ -2,11 +2,8 @@
 #pragma once
 
 #include "device/record/brief_parts.h"
-#include "device/record/packed.h"
 
 namespace meshtime {
-
-inline ShortTag short_tag(const Tag& tag) { return Reader(tag).array<sizeof(ShortTag)>(); }
 
 /// Codes entries of one log, each from what the last one foretells. A reader must have seen the same ones as
 /// its writer. After a failure it is of no more use.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "device/record/entry.h"
-
 namespace meshtime {
 namespace {
 

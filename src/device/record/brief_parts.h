@@ -5,11 +5,9 @@
 
 #include "device/record/bit_coder.h"
 #include "device/record/lean_bearing.h"
+#include "device/record/packed.h"
 
 namespace meshtime {
-
-/// The start of a part's tag. A wrong match only makes the entry's signature fail.
-using ShortTag = std::array<std::uint8_t, 3>;
 
 /// Parts that need not travel. A writer sets the first, and a reader the second.
 struct CommonParts {

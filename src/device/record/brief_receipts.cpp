@@ -1,5 +1,7 @@
 #include "device/record/brief_receipts.h"
 
+#include <bit>
+
 #include "device/record/testimony.h"
 
 namespace meshtime {
@@ -11,6 +13,11 @@ std::optional<Interval<Nanos>> in_units(const std::optional<Interval<T>>& bounds
   return Interval<Nanos>{bounds->earliest.ns / unit, bounds->latest.ns / unit};
 }
 
+bool is_in_range(Interval<Nanos> bounds, Nanos unit) {
+  const Nanos most = kMaxReceiptMicros * kMicrosecond / unit;
+  return -most <= bounds.earliest && bounds.earliest <= bounds.latest && bounds.latest <= most;
+}
+
 /// Codes a holder's bounds, in multiples of `unit`. Returns how far they lay from `near`, or else `guess`.
 template <class T>
 Interval<Nanos> code_bounds(BitCoder& coder, std::optional<Interval<T>>& said, std::optional<Interval<Nanos>> near,
@@ -20,8 +27,7 @@ Interval<Nanos> code_bounds(BitCoder& coder, std::optional<Interval<T>>& said, s
   const Nanos earliest =
       coder.step(given.earliest, near.value_or(Interval<Nanos>{}).earliest + guess.earliest, scale);
   const Nanos latest = coder.step(given.latest, near ? near->latest + guess.latest : earliest, scale);
-  const Nanos most = kMaxReceiptMicros * kMicrosecond / unit;
-  if (!coder.require(-most <= earliest && earliest <= latest && latest <= most)) return guess;
+  if (!coder.require(is_in_range({earliest, latest}, unit))) return guess;
   said = {{earliest * unit}, {latest * unit}};
   return near ? Interval<Nanos>{earliest - near->earliest, latest - near->latest} : guess;
 }
@@ -49,14 +55,15 @@ void ReceiptCoder::code_testimony(BitCoder& coder, Receipt& receipt, const Entry
   Nanos unit = kMicrosecond;
   if (coder.flag(reading.age.has_value(), has_age_)) {
     const Nanos given = reading.age.value_or(0);
-    if (coder.flag(with_rough_arrival(receipt) == receipt, is_rounded_))
-      unit <<= coder.natural(std::countr_zero(static_cast<std::uint64_t>(arrival_unit(given) / kMicrosecond)), 4, 40);
+    const Nanos rough = with_rough_arrival(receipt) == receipt ? arrival_unit(given) : kMicrosecond;
+    const auto doublings = static_cast<std::size_t>(std::countr_zero(static_cast<std::uint64_t>(rough / kMicrosecond)));
+    unit <<= coder.count(doublings, kRoughestArrival, roughness_, kRoughestArrival);
     const Nanos units = coder.step(given / unit, age_ / unit, ages_);
-    if (!coder.require(units >= -kMaxReceiptMicros * kMicrosecond / unit && units <= kMaxReceiptMicros * kMicrosecond / unit)) return;
+    if (!coder.require(is_in_range({units, units}, unit))) return;
     reading.age = age_ = units * unit;
   }
   const Nanos later = reading.age.value_or(0) / unit;
-  code_scale(receipt.interval, reading.interval ? reading.interval : stated.interval, {later - 1, later + 1}, 3, unit);
+  code_scale(receipt.interval, reading.interval ? reading.interval : stated.interval, {later, later}, 3, unit);
 }
 
 std::size_t ReceiptCoder::code_run(BitCoder& coder, const Receipt& receipt, std::size_t guess) {

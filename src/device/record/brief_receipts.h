@@ -43,11 +43,11 @@ class ReceiptCoder {
   Nanos age_ = 0;
   std::int64_t gain_ppm_ = 0;
   std::uint32_t era_ = 0;
-  Scale counts_, places_{1}, eras_, gains_{2}, ages_{7};
+  Scale counts_, places_{1}, eras_, gains_{2}, ages_{7}, roughness_;
   /// For true, group and mesh time at the reading, and for `held`.
   std::array<Scale, 4> edges_{Scale(4), Scale(3), Scale(1), Scale(1)};
   std::array<Odds, 4> is_as_stated_{kMostly, kMostly, kMostly, kMostly};
-  Odds extends_{200}, has_age_ = kMostly, is_rounded_ = kMostly;
+  Odds extends_{200}, has_age_ = kMostly;
 };
 
 /// A holder's own receipt, for a reader that has its entry. One with later testimonies is not read, as a liar

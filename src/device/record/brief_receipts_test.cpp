@@ -26,19 +26,18 @@ std::vector<Receipt> chains(Seq entries, Nanos breaks, Random& random) {
 }
 
 std::vector<Receipt> after_a_journey(const std::vector<Receipt>& receipts, std::size_t* bytes = nullptr) {
-  ReceiptRuns sender;
-  Writer testimonies;
-  for (const Receipt& each : receipts) sender.write_testimony(testimonies, each, {each.log, each.seq});
-  Writer batch;
-  sender.write_proofs(batch);
-  batch.raw(testimonies.view());
-  if (bytes != nullptr) *bytes = batch.view().size();
-  ReceiptRuns receiver;
-  Reader in(batch.view());
-  receiver.read_proofs(in);
-  for (const Receipt& each : receipts) receiver.read_testimony(in, {each.log, each.seq}, each.hash);
+  BitCoder out;
+  ReceiptCoder sender;
+  for (const Receipt& each : receipts) sender.code(out, {&each, 1}, {each.log, each.seq}, each.hash);
+  sender.finish(out);
+  const Bytes batch = out.take();
+  if (bytes != nullptr) *bytes = batch.size();
+  BitCoder in(batch);
+  ReceiptCoder receiver;
+  for (const Receipt& each : receipts) receiver.code(in, {}, {each.log, each.seq}, each.hash);
+  std::vector<Receipt> arrived = receiver.finish(in);
   EXPECT_TRUE(in.done());
-  return receiver.take();
+  return arrived;
 }
 
 TEST(ReceiptRuns, AnyChoiceOfReceiptsArrivesSayingTheSameAndEachVerifiesAlone) {
@@ -75,6 +74,15 @@ TEST(ReceiptRuns, OneSignatureProvesSixteenTestimoniesAndNoOther) {
     change(forged);
     EXPECT_FALSE(verify_receipt(forged, *mine.roster));
   }
+}
+
+TEST(ReceiptRuns, AHolderGivesBackAReceiptOfTheFirstVersion) {
+  Receipt old{.holder = 2, .interval = Interval<MeshTime>{{1001}, {2002}}, .version = 1};
+  Writer out;
+  write_short_receipt(out, old, {});
+  Reader in(out.view());
+  EXPECT_EQ(read_short_receipt(in, {}, {}), old);
+  EXPECT_TRUE(in.done());
 }
 
 TEST(ReceiptRuns, AHolderCannotPadItsReceipt) {

@@ -49,33 +49,12 @@ TEST(LeanBearing, StillHoldsEveryRulerAndCostsUnderOnePercent) {
   }
 }
 
-TEST(LeanBearing, AnyPartComesBackAndALeanOneIsHalfTheSize) {
-  const TestMine mine(3);
-  const Roster& roster = *mine.roster;
-  Random random(2);
-  BearingCoder writer(roster);
-  BearingCoder reader(roster);
-  const auto size_of = [&](const SharedBytes& part) {
-    BitCoder out;
-    writer.code(out, part);
-    const Bytes coded = out.take();
-    BitCoder in(coded);
-    const SharedBytes again = reader.code(in, nullptr);
-    EXPECT_TRUE(again && *again == *part);
-    return coded.size();
-  };
-  for (Nanos at = 100 * kSecond; at < 400 * kSecond; at += random.below(kSecond)) {
-    for (BearingCoder* end : {&writer, &reader}) end->turn_to({.counter = {at}, .time = MeshTime{at}});
-    Bearing bearing{.at = at, .vouchers = {{1, 31'000, 2'000}, {2, 30'000, 2'200}}};
-    for (std::size_t r = 0; r < kMaxMembers; ++r) {
-      const Nanos then = at - 48 * kSecond - random.below(4 * kSecond);
-      bearing.bounds[r] = {at - 30'000 - random.below(4000), at + 30'000 + random.below(4000)};
-      bearing.baselines[r] = {then, {then - 30'000 - random.below(4000), then + 30'000}};
-    }
-    const auto exact = std::make_shared<const Bytes>(encode_part(Role::group, bearing));
-    const std::size_t lean = size_of(lean_part(exact, 60'000, roster));
-    EXPECT_TRUE(at == 100 * kSecond || 2 * lean <= exact->size()) << lean << " of " << exact->size();
-    EXPECT_LE(size_of(exact), exact->size() + 2);
+TEST(LeanBearing, RoundsItsNeighboursHalfWidthsUpByASixteenthAtMost) {
+  for (Nanos span = 0; span < kMaxCounter / 2; span += kVoucherUnit * (1 + span / kVoucherUnit / 50)) {
+    const Nanos rough = span_of_rank(rank_of_span(span));
+    ASSERT_GE(rough, span);
+    ASSERT_LE(rough, span + span / 16);
+    ASSERT_EQ(rank_of_span(rough), rank_of_span(span));
   }
 }
 

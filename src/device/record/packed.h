@@ -14,6 +14,10 @@ namespace meshtime {
 using Tag = std::array<std::uint8_t, 8>;
 Tag tag_of(ByteView blob, const Scheme& scheme);
 
+/// The start of a part's tag. A wrong match only makes the entry's signature fail.
+using ShortTag = std::array<std::uint8_t, 3>;
+inline ShortTag short_tag(const Tag& tag) { return Reader(tag).array<sizeof(ShortTag)>(); }
+
 /// Bytes that entries share: evidence parts, and packed terms.
 struct Blob {
   Tag tag{};

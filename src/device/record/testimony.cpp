@@ -8,7 +8,7 @@ namespace {
 /// A receipt says nothing of a reading further than this from the first stamp's.
 constexpr Nanos kFurthestReading = 1000 * kSecond;
 constexpr Nanos kMillion = 1'000'000;
-constexpr std::uint64_t kUnitsInAnAge = 64;
+constexpr Nanos kUnitsInAnAge = 32;
 
 std::optional<Nanos> step_from_first(const Entry& entry, const Stamp& stamp) {
   const Counter first = entry.stamps.front().answer.counter;
@@ -118,8 +118,8 @@ Receipt testify(const Entry& entry, const Digest& hash, DeviceId holder, const A
 }
 
 Nanos arrival_unit(Nanos age) {
-  const auto micros = static_cast<std::uint64_t>(std::clamp<Nanos>(age, 0, kFurthestReading) / kMicrosecond);
-  return static_cast<Nanos>(std::bit_floor(micros / kUnitsInAnAge | 1U)) * kMicrosecond;
+  const Nanos unit = std::clamp(age / kUnitsInAnAge, kMicrosecond, kMicrosecond << kRoughestArrival);
+  return static_cast<Nanos>(std::bit_floor(static_cast<std::uint64_t>(unit / kMicrosecond))) * kMicrosecond;
 }
 
 Receipt with_rough_arrival(Receipt receipt) {

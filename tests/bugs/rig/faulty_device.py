@@ -228,25 +228,6 @@ class Entry:
                 *((block + sha(blob)[:8], blob) for blob in self.blobs())]
 
 
-class Bits:
-    def __init__(self) -> None:
-        self.value = self.count = 0
-
-    def put(self, value: int, count: int) -> None:
-        self.value, self.count = self.value << count | value % (1 << count), self.count + count
-
-    def raw(self, data: bytes) -> None:
-        self.put(int.from_bytes(data, "big"), 8 * len(data))
-
-    def natural(self, value: int, order: int) -> None:
-        above = (value >> order).bit_length()
-        self.put(above + 1, 2 * (above + 1).bit_length() - 1)
-        self.put(value, order + max(above - 1, 0))
-
-    def bytes(self) -> bytes:
-        return (self.value << -self.count % 8).to_bytes((self.count + 7) // 8, "big")
-
-
 class Receipt:
     """One with no bounds, which says that its holder had the entry, and perhaps when. `later` makes each one differ."""
 
@@ -269,33 +250,15 @@ class Receipt:
 
 def request(entries: list[Entry], receipts: list[list[Receipt]] | None = None,
             known: set[bytes] | None = None) -> bytes:
-    """Entries of one log, each with at most three receipts. Blobs that the receiver has `known` are left out."""
+    """Entries of one log, each with at most three receipts. Blobs that are `known` from the last entry are left out."""
     receipts, known = receipts or [[] for _ in entries], set() if known is None else known
-    proofs, body, run_number = Bits(), b"", 0
-    proofs.natural(sum(map(len, receipts)), 2)
+    body = varint(4 * len(entries))
     for entry, own in zip(entries, receipts):
-        body += varint(4 + len(own)) + sized(entry.packed())
-        for blob in entry.blobs():
-            body += sized(b"" if blob in known else blob)
+        body += sized(entry.packed()) + b"".join(sized(b"" if blob in known else blob) for blob in entry.blobs())
+        known.clear()
         known.update(entry.blobs())
-        for receipt in own:
-            proofs.natural(0, 0)
-            proofs.natural(receipt.holder, 9)
-            proofs.raw(receipt.signature)
-            proofs.put(0, 1)
-            proofs.natural(len(receipt.later), 0)
-            proofs.raw(b"".join(receipt.later))
-            testimony = Bits()
-            testimony.natural(run_number, 1)
-            testimony.natural(0, 0)
-            testimony.natural(0, 5 if len(entry.stamps) > 1 else 0)
-            testimony.put(receipt.age_us is not None, 1)
-            if receipt.age_us is not None:
-                testimony.natural(Reader(zigzag(receipt.age_us - 2**17)).varint(), 18)
-            testimony.put(0, 4)
-            body += testimony.bytes()
-            run_number += 1
-    return varint(1) + short_log(entries[0].log) + proofs.bytes() + body
+        body += varint(len(own)) + b"".join(sized(receipt.row()[1]) for receipt in own)
+    return varint(1) + short_log(entries[0].log) + body
 
 
 def inward(gateway: int, body: bytes, behind=(), serial: int = 0) -> bytes:

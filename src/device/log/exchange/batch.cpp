@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "device/record/brief.h"
 #include "device/record/record.h"
 
 namespace meshtime {
@@ -163,7 +164,7 @@ std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thr
   const DeviceId issuer = thread.log.device;
   for (auto one = entries.begin(); one != entries.end(); ++one) {
     const bool is_linked = one + 1 != entries.end() && one[1].entry.previous == one->parcel.hash;
-    if ((checks == Checks::each || !is_linked) &&
+    if ((checks == Checks::each || !is_linked || one->entry.is_urgent()) &&
         !context.roster().verify_past(issuer, signed_bytes(issuer, one->payload), one->entry.signature))
       return std::nullopt;
   }

@@ -6,6 +6,8 @@
 
 namespace meshtime {
 
+class BriefCoder;
+
 /// How much the sender takes for granted. It goes one step on each time that the receiver lacks something.
 enum class Form : std::uint8_t {
   lean,    ///< The receiver has the last entry that was sent to it, and the usual evidence.
@@ -65,7 +67,7 @@ class BatchWriter {
 enum class Checks : std::uint8_t {
   each,
   /// The last of each run of entries, whose links prove the rest but for their signatures. It is for one that
-  /// hands them to an archive, which checks those.
+  /// hands them to an archive, which checks those. Alarms are checked too, as they are shown at once.
   last_of_a_run,
 };
 

@@ -2,6 +2,21 @@
 
 namespace meshtime {
 
+void drop_unsigned_entries(ArchiveBatch& batch, const Roster& roster) {
+  const std::vector<Row> rows = batch.rows;
+  std::erase_if(batch.rows, [&](const Row& row) {
+    const auto place = parse_place(row.key);
+    const auto head = place && place->kind != RowPlace::Kind::receipt ? peek_packed(row.value) : std::nullopt;
+    if (!head) return false;
+    std::vector<Blob> blobs;
+    for (const Tag& tag : head->tags) {
+      const auto blob = std::ranges::find(rows, blob_key(head->log, head->seq, tag), &Row::key);
+      blobs.push_back({tag, std::make_shared<const Bytes>(blob == rows.end() ? Bytes() : blob->value)});
+    }
+    return !open_entry({{}, std::make_shared<const Bytes>(row.value)}, std::move(blobs), roster);
+  });
+}
+
 void ArchiveTally::Signers::add(const Receipt& receipt) {
   const Seq seq = receipt.seq;
   one.add({seq, seq + 1});
