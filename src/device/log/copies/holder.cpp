@@ -10,20 +10,9 @@ namespace {
 using Topic = net::Packet::Topic;
 
 constexpr std::size_t kMaxRivals = 8;
-constexpr std::size_t kMaxSealing = 256;
 constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
 
 }  // namespace
-
-bool RequestReader::is_old_neighbour(const net::Packet& packet, bool proven) {
-  const RadioPeer* peer = packet.behind.size() == 1 ? context_.peer(packet.behind[0]) : nullptr;
-  if (peer == nullptr || packet.heading.rule != net::Heading::Rule::along) return false;
-  if (net::contains(sealing_, peer->boot)) return false;
-  if (!proven) return true;
-  if (sealing_.size() == kMaxSealing) sealing_.erase(sealing_.begin());
-  sealing_.push_back(peer->boot);
-  return false;
-}
 
 std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet, std::uint64_t base,
                                                          Uptime woke) {
@@ -47,10 +36,8 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   }
   // What its sender said before is no longer true, even if it has yet to arrive.
   if (proven && request->owed_again) seals_.begin_epoch();
-  const bool is_old = is_old_neighbour(packet, proven);
   if (!proven) {
-    // Otherwise it would stamp its retries again after a lost disk.
-    if (!is_old || !request->log || request->log->device != sender) request->span.end = request->span.first;
+    request->span.end = request->span.first;
     request->compared = {};
     request->acknowledgement.clear();
     request->clear_before = 0;

@@ -36,14 +36,10 @@ class RequestReader {
   void chain(Receipt& receipt, const Entry& entry);
 
  private:
-  /// Whether the sender is in reach and has sealed nothing since its start, as is so of version 0.5.
-  bool is_old_neighbour(const net::Packet& packet, bool proven);
-
   Context& context_;
   net::Forwarder& forwarder_;
   std::size_t most_senders_;
   SealChecker seals_{context_, 4 * most_senders_};
-  std::vector<BootId> sealing_;  ///< The latest last.
   std::map<DeviceId, Thread> threads_;
 };
 
