@@ -183,7 +183,8 @@ void brief_forms(ByteView input) {
     receipts.code(bits, {}, *read, {});
   }
   for (const Receipt& receipt : receipts.finish(bits))
-    ensure(!bits.ok() || decode_receipt(encode_receipt(receipt)) == receipt, "a run's receipts can be stored");
+    ensure(!bits.ok() || decode_receipt(encode_receipt(receipt)) == receipt,
+           "a run's receipts can be stored");
 
   PartCoder writer;
   PartCoder reader;
@@ -191,8 +192,8 @@ void brief_forms(ByteView input) {
   entry.parts.push_back(bytes);
   const Answer answer = entry.stamps.empty() ? Answer{} : entry.stamps[0].answer;
   for (const Nanos width : {std::ssize(input) * 100, std::ssize(input) * 400}) {
-    std::vector<SharedBytes> parts;
-    for (const SharedBytes& exact : entry.parts) parts.push_back(lean_part(exact, width, roster));
+    std::vector<SharedBytes> parts = entry.parts;
+    for (SharedBytes& part : parts) part = lean_part(part, width, roster);
     BitCoder out;
     writer.code(out, parts, answer, common, roster);
     if (!out.ok()) break;

@@ -5,6 +5,7 @@
 
 #include "device/log/stamps/log_writer.h"
 #include "device/log/test_mesh.h"
+#include "device/record/lean_bearing.h"
 #include "device/record/testimony.h"
 
 namespace meshtime {
@@ -17,7 +18,8 @@ struct Ends {
   bool one_in(Nanos count) { return random.below(count) == 0; }
 
   SharedBytes next_datum() {
-    if (one_in(20)) datum = {.charter = {.members = {{0, random.next()}, {2, 5}, {3, 6}}, .born = {50 * kSecond}}};
+    if (one_in(20))
+      datum = {.charter = {.members = {{0, random.next()}, {2, 5}, {3, 6}}, .born = {50 * kSecond}}};
     for (std::size_t m = 0; m < datum.size(); ++m) {
       if (one_in(2)) continue;
       const MeshTime knee{counter / kSecond * kSecond};
@@ -51,7 +53,7 @@ struct Ends {
     Entry entry{.stamps = std::vector<Stamp>(is_odd ? random.next() % 5 : 1)};
     for (Stamp& stamp : entry.stamps) {
       counter += random.below(kSecond);
-      stamp.answer = {.counter = {counter}, .boot = 9};
+      stamp.answer = {.counter = {counter}, .boot = 9, .era = mesh.roster->era().id()};
       stamp.digest = sha256(bytes_of(std::to_string(random.next())));
       if (!is_odd) continue;
       if (one_in(3)) stamp.digest = sha256(stamp.data.emplace(random.next() % kMaxDataBytes, 0xFF));
@@ -110,7 +112,8 @@ void expect_same(std::vector<StoredEntry> read, std::span<const StoredEntry> sen
   for (std::size_t i = 0; i < sent.size(); ++i) {
     EXPECT_EQ(read[i].payload, sent[i].payload);
     EXPECT_EQ(*read[i].parcel.packed.bytes, *sent[i].parcel.packed.bytes);
-    EXPECT_TRUE(std::ranges::equal(read[i].receipts, sent[i].receipts, {}, testimony_digest, testimony_digest));
+    EXPECT_TRUE(
+        std::ranges::equal(read[i].receipts, sent[i].receipts, {}, testimony_digest, testimony_digest));
   }
 }
 
@@ -150,10 +153,10 @@ TEST(Batch, ThatIsDamagedOnItsWayGivesNoEntryOrReceiptThatWasNotSigned) {
     ends.one_in(3) ? bytes.resize(place) : void(bytes[place] ^= static_cast<std::uint8_t>(1U << place % 8));
     auto read = read_entries(bytes, ends.heard, ends.receiver).value_or(std::vector<StoredEntry>());
     drop_forged_receipts(read, *ends.mesh.roster);
-    for (std::size_t i = 0; i < read.size(); ++i) {
-      const StoredEntry& sent = entries.at(read[i].parcel.seq - entries[0].parcel.seq);
-      EXPECT_EQ(*read[i].parcel.packed.bytes, *sent.parcel.packed.bytes);
-      for (const Receipt& receipt : read[i].receipts)
+    for (const StoredEntry& one : read) {
+      const StoredEntry& sent = entries.at(one.parcel.seq - entries[0].parcel.seq);
+      EXPECT_EQ(*one.parcel.packed.bytes, *sent.parcel.packed.bytes);
+      for (const Receipt& receipt : one.receipts)
         EXPECT_EQ(std::ranges::count(sent.receipts, testimony_digest(receipt), testimony_digest), 1);
     }
   }

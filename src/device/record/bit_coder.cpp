@@ -45,7 +45,8 @@ bool BitCoder::choose(bool set, unsigned in_256) {
 
 bool BitCoder::flag(bool set, Odds& odds) {
   set = choose(set, odds.in_256);
-  odds.in_256 = static_cast<std::uint8_t>(set ? odds.in_256 + (255 - odds.in_256) / 6 : odds.in_256 - odds.in_256 / 6);
+  odds.in_256 =
+      static_cast<std::uint8_t>(set ? odds.in_256 + (255 - odds.in_256) / 6 : odds.in_256 - odds.in_256 / 6);
   return set;
 }
 
@@ -77,12 +78,14 @@ std::uint64_t BitCoder::coded(std::uint64_t value, Scale& scale) {
   const int miss = std::clamp(length * Scale::kPartsOfABit - scale.parts, -kMostSurprise, kMostSurprise);
   scale.parts = static_cast<std::int16_t>(scale.parts + (miss - (miss < 0 ? 3 : 0)) / 4);
   if (length == 0) return 0;
-  return std::uint64_t{1} << static_cast<unsigned>(length - 1) | bits(value, static_cast<unsigned>(length - 1));
+  return std::uint64_t{1} << static_cast<unsigned>(length - 1) |
+         bits(value, static_cast<unsigned>(length - 1));
 }
 
 std::int64_t BitCoder::step(std::int64_t value, std::int64_t guess, Scale& scale) {
   const std::int64_t miss = wrapped_difference(value, guess);
-  const std::uint64_t folded = coded((static_cast<std::uint64_t>(miss) << 1U) ^ (miss < 0 ? ~0ULL : 0), scale);
+  const std::uint64_t folded =
+      coded((static_cast<std::uint64_t>(miss) << 1U) ^ (miss < 0 ? ~0ULL : 0), scale);
   return wrapped_sum(guess, unfolded(folded));
 }
 

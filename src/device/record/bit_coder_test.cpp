@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/base/random.h"
+#include "common/base/time.h"
 
 namespace meshtime {
 namespace {

@@ -61,14 +61,16 @@ void BriefCoder::code_stamp(BitCoder& coder, Stamp& stamp, StampModel& model) {
   stamp.label = last_.label;
   answer.reason = last_.answer.reason;
   answer.counter.ns = coder.step(answer.counter.ns, last_.answer.counter.ns, model.counter);
-  const Nanos step = std::clamp(wrapped_difference(answer.counter.ns, std::exchange(last_.answer.counter, answer.counter).ns),
-                                -kLongestStep, kLongestStep);
+  const Nanos step = std::clamp(
+      wrapped_difference(answer.counter.ns, std::exchange(last_.answer.counter, answer.counter).ns),
+      -kLongestStep, kLongestStep);
   if (!coder.flag(answer.time.has_value(), has_time_)) return;
   const Nanos lead = coder.step(wrapped_difference(answer.time.value_or(MeshTime{}).ns, answer.counter.ns),
                                 wrapped_sum(lead_, step * gain_ppb_ / kSecond), model.lead);
   answer.time = MeshTime{wrapped_sum(answer.counter.ns, lead)};
   const Nanos gained = wrapped_difference(lead, std::exchange(lead_, lead));
-  if (step > 10 * kMillisecond && -step / 1000 < gained && gained < step / 1000) gain_ppb_ = gained * kSecond / step;
+  if (step > 10 * kMillisecond && -step / 1000 < gained && gained < step / 1000)
+    gain_ppb_ = gained * kSecond / step;
 }
 
 void BriefCoder::code_lists(BitCoder& coder, Entry& entry) {
@@ -90,7 +92,8 @@ bool BriefCoder::code(BitCoder& coder, Entry& entry, const CommonParts& common, 
     entry.seq = next_;
     entry.previous = hash_;
   } else {
-    entry.seq = static_cast<Seq>(coder.step(static_cast<std::int64_t>(entry.seq), static_cast<std::int64_t>(next_), skip_));
+    entry.seq = static_cast<Seq>(
+        coder.step(static_cast<std::int64_t>(entry.seq), static_cast<std::int64_t>(next_), skip_));
     if (entry.seq > 0) coder.raw(entry.previous);
   }
   next_ = entry.seq + 1;
@@ -105,7 +108,8 @@ bool BriefCoder::code(BitCoder& coder, Entry& entry, const CommonParts& common, 
   entry.stamps.resize(coder.count(entry.stamps.size(), 1, count_, kMaxStamps));
   for (std::size_t i = 0; i < entry.stamps.size() && coder.ok(); ++i)
     code_stamp(coder, entry.stamps[i], stamps_.at(i == 0 ? 0 : 1));
-  parts_.code(coder, entry.parts, entry.stamps.empty() ? Answer{} : entry.stamps.back().answer, common, *named);
+  parts_.code(coder, entry.parts, entry.stamps.empty() ? Answer{} : entry.stamps.back().answer, common,
+              *named);
 
   std::vector<std::uint8_t> used(entry.parts.size());
   std::iota(used.begin(), used.end(), 0);

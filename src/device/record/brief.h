@@ -11,9 +11,10 @@ class BriefCoder {
  public:
   /// False if `read` would not give the entry back, as for one of version 1.
   bool write(BitCoder& coder, const Entry& entry, const CommonParts& common, const Roster& roster);
-  /// Takes untrusted bytes. Absent if it lacks a part, if the evidence gives no answer, or if `roster` is older
-  /// than the entry. The entry's signature tells whether all was filled in rightly.
-  std::optional<Entry> read(BitCoder& coder, const LogId& log, const CommonParts& common, const Roster& roster);
+  /// Takes untrusted bytes. Absent if it lacks a part, if the evidence gives no answer, or if `roster` is
+  /// older than the entry. The entry's signature tells whether all was filled in rightly.
+  std::optional<Entry> read(BitCoder& coder, const LogId& log, const CommonParts& common,
+                            const Roster& roster);
   /// Gives it the hash of the entry that it has just coded.
   void link(const Digest& hash) { hash_ = hash; }
 

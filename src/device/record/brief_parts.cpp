@@ -48,16 +48,19 @@ void PartCoder::code(BitCoder& coder, std::vector<SharedBytes>& parts, const Ans
   counter_ = answer.counter.ns;
   time_ = answer.time ? answer.time->ns : counter_;
   parts.resize(coder.count(parts.size(), parts_.size(), size_, kMaxParts));
-  for (std::size_t i = 0; i < parts.size() && coder.ok(); ++i) parts[i] = code_part(coder, parts[i], i, common);
+  for (std::size_t i = 0; i < parts.size() && coder.ok(); ++i)
+    parts[i] = code_part(coder, parts[i], i, common);
   parts_ = parts;
 }
 
 SharedBytes PartCoder::code_part(BitCoder& coder, const SharedBytes& part, std::size_t place,
                                  const CommonParts& common) {
   auto& ways = ways_.at(std::min(place, ways_.size() - 1));
-  const auto same = std::ranges::find_if(parts_, [&](const SharedBytes& old) { return part && *old == *part; });
+  const auto same =
+      std::ranges::find_if(parts_, [&](const SharedBytes& old) { return part && *old == *part; });
   if (!parts_.empty() && coder.flag(same != parts_.end(), ways[kAsBefore]))
-    return parts_[coder.count(static_cast<std::size_t>(same - parts_.begin()), place, place_, parts_.size() - 1)];
+    return parts_[coder.count(static_cast<std::size_t>(same - parts_.begin()), place, place_,
+                              parts_.size() - 1)];
 
   const std::optional<ShortTag> known = part ? common.tag_if_known(part) : std::nullopt;
   const PartPtr opened = part ? read_part(*part, *roster_).value : nullptr;
@@ -69,7 +72,8 @@ SharedBytes PartCoder::code_part(BitCoder& coder, const SharedBytes& part, std::
   if (coder.flag(known.has_value(), ways[kByTag])) {
     ShortTag tag = known.value_or(ShortTag{});
     coder.raw(tag);
-    if (const SharedBytes found = part ? part : common.find(tag); coder.require(found != nullptr)) bytes = *found;
+    if (const SharedBytes found = part ? part : common.find(tag); coder.require(found != nullptr))
+      bytes = *found;
   } else if (coder.flag(grain.has_value(), ways[kBearing])) {
     bytes = code_bearing(coder, grain ? *bearing : BearingPart{}, grain.value_or(0));
   } else if (coder.flag(datum != nullptr && encode_part(datum->role, *datum->datum) == bytes, ways[kDatum])) {
@@ -147,11 +151,13 @@ void PartCoder::code_ruler(BitCoder& coder, Bearing& bearing, std::size_t ruler,
   const Sample base = baseline.value_or(Sample{});
   const Sample like = (ruler > 0 ? bearing.baselines[ruler - 1] : std::nullopt)
                           .value_or(Sample{at - kOneFaultWindow * 7 / 8, {0, width}});
-  const Nanos age = at - code_multiple(coder, base.x, like.x, coarse.x, scales.age, {at - kOneFaultWindow, at - 1});
-  const Nanos wide = code_multiple(coder, base.y.width(), like.y.width(), coarse.y, scales.base_width, kWidths);
+  const Nanos age =
+      at - code_multiple(coder, base.x, like.x, coarse.x, scales.age, {at - kOneFaultWindow, at - 1});
+  const Nanos wide =
+      code_multiple(coder, base.y.width(), like.y.width(), coarse.y, scales.base_width, kWidths);
   const Nanos level = earliest + (width - wide) / 2 - age + gained(age, line.slope_ppb);
-  const Nanos before =
-      code_multiple(coder, base.y.earliest, level - gained(age, guess.gain_ppb), coarse.y, scales.base, kEdges);
+  const Nanos before = code_multiple(coder, base.y.earliest, level - gained(age, guess.gain_ppb), coarse.y,
+                                     scales.base, kEdges);
   baseline = {at - age, {before, before + wide}};
   const std::int64_t gain_ppb = std::clamp(level - before, -kSecond, kSecond) * kSecond / age;
   guess.lead += gained(since, guess.gain_ppb) - gained(since, gain_ppb);
@@ -160,18 +166,22 @@ void PartCoder::code_ruler(BitCoder& coder, Bearing& bearing, std::size_t ruler,
 
 void PartCoder::code_neighbours(BitCoder& coder, Bearing& bearing, Guess& guess) {
   const auto is_ranked = [](const Voucher& one) {
-    return span_of_rank(rank_of_span(one.claim)) == one.claim && span_of_rank(rank_of_span(one.link)) == one.link;
+    return span_of_rank(rank_of_span(one.claim)) == one.claim &&
+           span_of_rank(rank_of_span(one.link)) == one.link;
   };
   const bool ranks = coder.flag(std::ranges::all_of(bearing.vouchers, is_ranked), are_ranks_);
   const auto code_span = [&](Nanos span, Nanos like, Scale& scale) {
     if (!ranks) return code_multiple(coder, span, like, kVoucherUnit, scale, kWidths);
-    return span_of_rank(
-        code_multiple(coder, rank_of_span(span), rank_of_span(like), 1, scale, {0, rank_of_span(kMaxCounter)}));
+    return span_of_rank(code_multiple(coder, rank_of_span(span), rank_of_span(like), 1, scale,
+                                      {0, rank_of_span(kMaxCounter)}));
   };
   Voucher last{.claim = guess.width / 2, .link = 2 * kMicrosecond};
   if (coder.flag(bearing.own_feed.has_value(), guess.has_feed))
-    bearing.own_feed = coder.natural(bearing.own_feed.value_or(0) / kVoucherUnit, 5, kMaxCounter / kVoucherUnit) * kVoucherUnit;
-  bearing.vouchers.resize(coder.count(bearing.vouchers.size(), guess.vouchers.size(), guess.named, kMostNamed));
+    bearing.own_feed =
+        coder.natural(bearing.own_feed.value_or(0) / kVoucherUnit, 5, kMaxCounter / kVoucherUnit) *
+        kVoucherUnit;
+  bearing.vouchers.resize(
+      coder.count(bearing.vouchers.size(), guess.vouchers.size(), guess.named, kMostNamed));
   for (Voucher& voucher : bearing.vouchers) {
     voucher.device = code_device(coder, voucher.device);
     const auto old = std::ranges::find(guess.vouchers, voucher.device, &Voucher::device);
@@ -251,7 +261,8 @@ Line PartCoder::code_line(BitCoder& coder, const Line& line, Line guess, MeshTim
 
 Bytes PartCoder::code_mark(BitCoder& coder, Mark mark) {
   const Nanos at = code_multiple(coder, mark.at.ns, counter_, 1, mark_at_, kInstants);
-  const Nanos width = code_multiple(coder, mark.bounds.width(), mark_.bounds.width(), 1, mark_width_, kWidths);
+  const Nanos width =
+      code_multiple(coder, mark.bounds.width(), mark_.bounds.width(), 1, mark_width_, kWidths);
   const Nanos early = wrapped_sum(time_, wrapped_difference(at - width / 2, counter_));
   const MeshTime earliest{code_multiple(coder, mark.bounds.earliest.ns, early, 1, mark_edge_, kEdges)};
   mark_ = {{at}, {earliest, earliest + width}};

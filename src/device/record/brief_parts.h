@@ -44,7 +44,8 @@ class PartCoder {
     Scale width, edge, age, base, base_width;
   };
 
-  SharedBytes code_part(BitCoder& coder, const SharedBytes& part, std::size_t place, const CommonParts& common);
+  SharedBytes code_part(BitCoder& coder, const SharedBytes& part, std::size_t place,
+                        const CommonParts& common);
   Bytes code_bearing(BitCoder& coder, BearingPart part, unsigned grain);
   void code_ruler(BitCoder& coder, Bearing& bearing, std::size_t ruler, Guess& guess, RulerScales& scales);
   void code_neighbours(BitCoder& coder, Bearing& bearing, Guess& guess);
@@ -71,7 +72,8 @@ class PartCoder {
                                                  {{{64}, {32}, {200}, {}, kMostly}}}};
   std::array<RulerScales, 2> rulers_{{{Scale(7), Scale(7), Scale(7), Scale(3), Scale(3)},
                                       {Scale(5), Scale(5), Scale(1), Scale(2), Scale(1)}}};
-  std::array<Scale, 12> of_line_{Scale(1), Scale(0), Scale(3), Scale(1), Scale(1), Scale(8), Scale(8), Scale(1), Scale(1)};
+  std::array<Scale, 12> of_line_{Scale(1), Scale(0), Scale(3), Scale(1), Scale(1),
+                                 Scale(8), Scale(8), Scale(1), Scale(1)};
   Scale size_{1}, place_, at_{10}, backed_{1}, shift_, claim_{3}, link_{3}, left_out_, knee_{2}, fields_;
   Scale mark_at_{32}, mark_edge_{20}, mark_width_{20};
   Odds has_baseline_ = kMostly, is_usual_role_ = kMostly, regrains_{32}, are_ranks_ = kMostly;

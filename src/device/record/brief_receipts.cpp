@@ -20,8 +20,9 @@ bool is_in_range(Interval<Nanos> bounds, Nanos unit) {
 
 /// Codes a holder's bounds, in multiples of `unit`. Returns how far they lay from `near`, or else `guess`.
 template <class T>
-Interval<Nanos> code_bounds(BitCoder& coder, std::optional<Interval<T>>& said, std::optional<Interval<Nanos>> near,
-                            Interval<Nanos> guess, Nanos unit, Odds& as_stated, Scale& scale) {
+Interval<Nanos> code_bounds(BitCoder& coder, std::optional<Interval<T>>& said,
+                            std::optional<Interval<Nanos>> near, Interval<Nanos> guess, Nanos unit,
+                            Odds& as_stated, Scale& scale) {
   if (coder.flag(said.has_value() == near.has_value(), as_stated) != near.has_value()) return guess;
   const Interval<Nanos> given = in_units(said, unit).value_or(Interval<Nanos>{});
   const Nanos earliest =
@@ -42,13 +43,16 @@ void ReceiptCoder::code_testimony(BitCoder& coder, Receipt& receipt, const Entry
     receipt.gain_ppm = gain_ppm_ = coder.step(receipt.gain_ppm, gain_ppm_, gains_);
   if (!coder.require(-kMaxGainPpm <= gain_ppm_ && gain_ppm_ <= kMaxGainPpm)) return;
 
-  const auto code_scale = [&](auto& said, const auto& near, Miss guess, std::size_t scale, Nanos unit = kMicrosecond) {
-    return code_bounds(coder, said, in_units(near, unit), guess, unit, is_as_stated_.at(scale), edges_.at(scale));
+  const auto code_scale = [&](auto& said, const auto& near, Miss guess, std::size_t scale,
+                              Nanos unit = kMicrosecond) {
+    return code_bounds(coder, said, in_units(near, unit), guess, unit, is_as_stated_.at(scale),
+                       edges_.at(scale));
   };
   code_scale(reading.true_interval, stated.true_interval, {}, 0);
   const Miss group = code_scale(reading.group_interval, stated.group_interval, {}, 1);
-  const Miss mesh = code_scale(reading.interval, stated.interval,
-                               {group.earliest + run.beyond_group.earliest, group.latest + run.beyond_group.latest}, 2);
+  const Miss mesh =
+      code_scale(reading.interval, stated.interval,
+                 {group.earliest + run.beyond_group.earliest, group.latest + run.beyond_group.latest}, 2);
   const auto beyond = [](Nanos miss) { return std::clamp(miss, -kMaxReceiptMicros, kMaxReceiptMicros); };
   run.beyond_group = {beyond(mesh.earliest - group.earliest), beyond(mesh.latest - group.latest)};
 
@@ -56,14 +60,16 @@ void ReceiptCoder::code_testimony(BitCoder& coder, Receipt& receipt, const Entry
   if (coder.flag(reading.age.has_value(), has_age_)) {
     const Nanos given = reading.age.value_or(0);
     const Nanos rough = with_rough_arrival(receipt) == receipt ? arrival_unit(given) : kMicrosecond;
-    const auto doublings = static_cast<std::size_t>(std::countr_zero(static_cast<std::uint64_t>(rough / kMicrosecond)));
+    const auto doublings =
+        static_cast<std::size_t>(std::countr_zero(static_cast<std::uint64_t>(rough / kMicrosecond)));
     unit <<= coder.count(doublings, kRoughestArrival, roughness_, kRoughestArrival);
     const Nanos units = coder.step(given / unit, age_ / unit, ages_);
     if (!coder.require(is_in_range({units, units}, unit))) return;
     reading.age = age_ = units * unit;
   }
   const Nanos later = reading.age.value_or(0) / unit;
-  code_scale(receipt.interval, reading.interval ? reading.interval : stated.interval, {later, later}, 3, unit);
+  code_scale(receipt.interval, reading.interval ? reading.interval : stated.interval, {later, later}, 3,
+             unit);
 }
 
 std::size_t ReceiptCoder::code_run(BitCoder& coder, const Receipt& receipt, std::size_t guess) {
@@ -74,30 +80,34 @@ std::size_t ReceiptCoder::code_run(BitCoder& coder, const Receipt& receipt, std:
   const auto found = std::find_if(runs_.rbegin(), runs_.rend(), is_extended);
   Run run{receipt};
   if (!runs_.empty() && coder.flag(found != runs_.rend(), extends_)) {
-    const std::size_t place = coder.count(static_cast<std::size_t>(runs_.rend() - found) - 1, guess, places_, runs_.size() - 1);
+    const std::size_t place =
+        coder.count(static_cast<std::size_t>(runs_.rend() - found) - 1, guess, places_, runs_.size() - 1);
     coder.require(runs_[place].proof.version == kReceiptVersion);
     if (!coder.flag(runs_[place].length + receipt.later.size() > kMaxLaterTestimonies, Odds{4})) return place;
     run = runs_[place];
     run.proof.before = run.end;
   } else {
     Receipt& proof = run.proof;
-    proof.version = coder.flag(proof.version == kReceiptVersion, Odds{252}) ? kReceiptVersion : kReceiptVersion - 1;
+    proof.version =
+        coder.flag(proof.version == kReceiptVersion, Odds{252}) ? kReceiptVersion : kReceiptVersion - 1;
     proof.holder = coder.natural(proof.holder, 9, kMaxDevices);
     if (proof.version == kReceiptVersion && coder.flag(proof.before != Digest{})) {
-      known_ != Digest{} && coder.flag(proof.before == known_) ? void(proof.before = known_) : coder.raw(proof.before);
+      coder.flag(proof.before == known_) ? void(proof.before = known_) : coder.raw(proof.before);
     }
   }
   runs_.push_back({run.proof, run.proof.before, 0, run.beyond_group});
   return runs_.size() - 1;
 }
 
-std::size_t ReceiptCoder::code(BitCoder& coder, std::span<const Receipt> receipts, const Entry& entry, const Digest& hash) {
+std::size_t ReceiptCoder::code(BitCoder& coder, std::span<const Receipt> receipts, const Entry& entry,
+                               const Digest& hash) {
   const std::size_t usual = count_;
   count_ = coder.count(receipts.size(), count_, counts_, kMaxReceiptsSent);
   const std::size_t first = coded_.size();
   for (std::size_t i = 0; i < count_ && coder.ok(); ++i) {
     const Receipt given = coder.is_reading() ? Receipt{} : receipts[i];
-    const std::size_t place = code_run(coder, given, i < usual && first >= usual ? coded_[first - usual + i].second : 0);
+    const std::size_t place =
+        code_run(coder, given, i < usual && first >= usual ? coded_[first - usual + i].second : 0);
     Run& run = runs_[place];
     Receipt receipt = coder.is_reading() ? Receipt{entry.log, entry.seq, hash} : given;
     receipt.holder = run.proof.holder;

@@ -19,7 +19,8 @@ class ReceiptCoder {
 
   /// What the receipts of the next entry say. A reader gives none. Those of version 1 cannot be written.
   /// Returns their number.
-  std::size_t code(BitCoder& coder, std::span<const Receipt> receipts, const Entry& entry, const Digest& hash);
+  std::size_t code(BitCoder& coder, std::span<const Receipt> receipts, const Entry& entry,
+                   const Digest& hash);
   /// Ends the batch with the signatures, and returns all its receipts in order.
   std::vector<Receipt> finish(BitCoder& coder);
 

@@ -1,5 +1,5 @@
-// A bearing that is rounded outward to a grid, so that it takes few bits on the air. Its format in a record is
-// unchanged.
+// A bearing that is rounded outward to a grid, so that it takes few bits on the air. Its format in a record
+// is unchanged.
 #pragma once
 
 #include "device/bounds/windows.h"
@@ -11,7 +11,9 @@ inline constexpr unsigned kCoarsestGrain = 12;
 /// A baseline only gives a rate, and is much longer than the span over which that is used.
 inline constexpr unsigned kBaselineIsCoarserBy = 5;
 
-inline bool operator==(const Sample& one, const Sample& other) { return one.x == other.x && one.y == other.y; }
+inline bool operator==(const Sample& one, const Sample& other) {
+  return one.x == other.x && one.y == other.y;
+}
 
 /// Bounds are multiples of `y`, at a multiple of `x`, over which no ruler can drift by more than `y`.
 struct Grid {

@@ -58,12 +58,9 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
     return std::nullopt;
   }
   const Seq from = entries->empty() ? request->span.first : entries->front().parcel.seq;
-  return Opened{std::move(*request),
-                Challenge::of(sender, thread.log, packet.body, context_.scheme()),
-                std::move(*entries),
-                from,
-                thread.chain.shared,
-                proven ? sender : kUnproven};
+  return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
+                std::move(*entries), from,
+                thread.chain.shared, proven ? sender : kUnproven};
 }
 
 void RequestReader::chain(Receipt& receipt, const Entry& entry) {

@@ -11,18 +11,15 @@ namespace {
 constexpr std::size_t kMaxEntries = 64;
 /// Of a batch's first number, below the count of its packed entries.
 constexpr std::size_t kQuotesAnEnd = 1, kIsAhead = 2, kOnePacked = 4;
-constexpr Odds kHasMore{200};
+constexpr Odds kHasMore{160}, kIsPacked{4};
 
 std::uint16_t quote_of(const Digest& end) { return Reader(end).word<std::uint16_t>(); }
-
-std::span<const Receipt> receipts_sent(const StoredEntry& entry) {
-  return std::span(entry.receipts).first(std::min(entry.receipts.size(), kMaxReceiptsSent));
-}
 
 /// The holder's side of a chain follows what the issuer says of its own.
 void read_chain(Reader& in, std::size_t head, Chain& chain) {
   const auto quote = (head & kQuotesAnEnd) != 0 ? std::optional(in.word<std::uint16_t>()) : std::nullopt;
-  if (quote != quote_of(chain.shared)) chain.shared = quote == quote_of(chain.latest) ? chain.latest : Digest{};
+  if (quote != quote_of(chain.shared))
+    chain.shared = quote == quote_of(chain.latest) ? chain.latest : Digest{};
   if ((head & kIsAhead) == 0) chain.latest = chain.shared;
 }
 
@@ -50,35 +47,45 @@ std::optional<StoredEntry> read_packed(Reader& in, Thread& thread, const Context
   return in.ok() ? std::optional(std::move(entry)) : std::nullopt;
 }
 
-/// Empty on any failure.
-std::vector<StoredEntry> read_briefs(ByteView bytes, Thread& thread, Context& context) {
+std::optional<OpenedEntry> read_brief(BitCoder& coder, BriefCoder& brief, const LogId& log,
+                                      Context& context) {
+  const CommonParts common{.find = [&](const ShortTag& tag) { return context.find_common(tag); }};
+  const std::optional<Entry> entry = brief.read(coder, log, common, context.roster());
+  if (!entry) return std::nullopt;
+  const Scheme& scheme = context.scheme();
+  std::vector<Blob> blobs{make_blob(pack_terms(entry->terms), scheme)};
+  for (const SharedBytes& part : entry->parts) blobs.push_back({tag_of(*part, scheme), part});
+  auto open = open_entry(make_blob(pack_entry(*entry, blobs), scheme), blobs, context.roster(), Check::none);
+  if (open) brief.link(open->parcel.hash);
+  return open;
+}
+
+/// The stream puts its brief entries among the packed ones, and adds receipts to both.
+bool read_stream(ByteView bytes, std::vector<StoredEntry>& entries, Thread& thread, Context& context) {
   BitCoder coder(bytes);
   const bool goes_on = coder.flag(false);
-  if (goes_on && !thread.brief) return {};
-  BriefCoder brief = goes_on ? *thread.brief : BriefCoder();
-  const CommonParts common{.find = [&](const ShortTag& tag) { return context.find_common(tag); }};
-  const Scheme& scheme = context.scheme();
+  if (goes_on && !thread.brief) return false;
+  if (!goes_on) thread.brief.reset();
+  const auto brief = std::make_shared<BriefCoder>(thread.brief ? *thread.brief : BriefCoder());
   ReceiptCoder receipts;
-  std::vector<StoredEntry> entries;
-  for (bool more = true; more; more = coder.flag(false, kHasMore)) {
-    const std::optional<Entry> entry = brief.read(coder, thread.log, common, context.roster());
-    if (!entry || entries.size() == kMaxEntries) return {};
-    std::vector<Blob> blobs{make_blob(pack_terms(entry->terms), scheme)};
-    for (const SharedBytes& part : entry->parts) blobs.push_back({tag_of(*part, scheme), part});
-    auto open = open_entry(make_blob(pack_entry(*entry, blobs), scheme), blobs, context.roster(), Check::none);
-    if (!open) return {};
-    brief.link(open->parcel.hash);
-    const std::size_t count = receipts.code(coder, {}, open->entry, open->parcel.hash);
-    entries.push_back({std::move(*open), std::vector<Receipt>(count)});
+  std::vector<std::size_t> owners;
+  for (std::size_t place = 0; place == 0 || coder.flag(false, kHasMore); ++place) {
+    if (!coder.flag(false, kIsPacked)) {
+      auto open = read_brief(coder, *brief, thread.log, context);
+      if (!open) return false;
+      entries.insert(entries.begin() + static_cast<std::ptrdiff_t>(place), {std::move(*open)});
+      thread.brief = brief;
+    }
+    if (place == entries.size() || entries.size() > kMaxEntries) return false;
+    const StoredEntry& entry = entries[place];
+    const std::size_t count = receipts.code(coder, {}, entry.entry, entry.parcel.hash);
+    if (count + entry.receipts.size() > kMaxReceiptsSent) return false;
+    owners.insert(owners.end(), count, place);
   }
   std::vector<Receipt> all = receipts.finish(coder);
-  if (!coder.done()) return {};
-  auto next = all.begin();
-  for (StoredEntry& entry : entries) {
-    for (Receipt& receipt : entry.receipts) receipt = std::move(*next++);
-  }
-  thread.brief = std::make_shared<const BriefCoder>(std::move(brief));
-  return entries;
+  if (!coder.done()) return false;
+  for (std::size_t i = 0; i < all.size(); ++i) entries[owners[i]].receipts.push_back(std::move(all[i]));
+  return true;
 }
 
 }  // namespace
@@ -87,57 +94,69 @@ void Thread::turn_to(const LogId& next) {
   if (log != next) *this = {next};
 }
 
-bool BatchWriter::add_brief(const StoredEntry& entry, Thread& thread, const Known& known, const Roster& roster) {
-  brief_ ? brief_->flag(true, kHasMore) : brief_.emplace().flag(thread.brief != nullptr);
-  const CommonParts common{.tag_if_known = [&](const SharedBytes& part) {
-    const auto blob = std::ranges::find(entry.parcel.blobs, *part, [](const Blob& one) -> const Bytes& { return *one.bytes; });
-    return known && blob != entry.parcel.blobs.end() && known(*blob) ? std::optional(short_tag(blob->tag)) : std::nullopt;
-  }};
-  BriefCoder brief = thread.brief ? *thread.brief : BriefCoder();
-  if (!brief.write(*brief_, entry.entry, common, roster)) return false;
-  brief.link(entry.parcel.hash);
-  receipts_.code(*brief_, receipts_sent(entry), entry.entry, entry.parcel.hash);
-  if (brief_->ok()) thread.brief = std::make_shared<const BriefCoder>(std::move(brief));
-  return brief_->ok();
+bool BatchWriter::add_brief(const StoredEntry& entry, Thread& thread, const Known& known,
+                            const Roster& roster) {
+  const std::vector<Blob>& blobs = entry.parcel.blobs;
+  const auto tag_if_known = [&](const SharedBytes& part) {
+    const auto blob = std::ranges::find_if(blobs, [&](const Blob& one) { return *one.bytes == *part; });
+    return known && blob != blobs.end() && known(*blob) ? std::optional(short_tag(blob->tag)) : std::nullopt;
+  };
+  const auto brief = std::make_shared<BriefCoder>(thread.brief ? *thread.brief : BriefCoder());
+  if (!brief->write(stream_, entry.entry, {tag_if_known}, roster)) return false;
+  brief->link(entry.parcel.hash);
+  thread.brief = brief;
+  return true;
 }
 
-void BatchWriter::add_packed(const StoredEntry& entry, Thread& thread) {
+void BatchWriter::add_packed(const StoredEntry& entry, Thread& thread, std::span<const Receipt> receipts) {
   ++packed_count_;
   packed_.sized(*entry.parcel.packed.bytes);
   for (const Blob& blob : entry.parcel.blobs)
     packed_.sized(find_blob(thread.blobs, blob.tag) != nullptr ? ByteView() : *blob.bytes);
   thread.blobs = entry.parcel.blobs;
-  packed_.varint(receipts_sent(entry).size());
-  for (const Receipt& receipt : receipts_sent(entry)) packed_.sized(encode_receipt(receipt));
+  packed_.varint(receipts.size());
+  for (const Receipt& receipt : receipts) packed_.sized(encode_receipt(receipt));
 }
 
-void BatchWriter::finish(const Chain& chain) {
+bool BatchWriter::add_as(Way way, const StoredEntry& entry, Thread& thread, const Known& known,
+                         const Roster& roster) {
+  bytes_.empty() ? stream_.flag(thread.brief != nullptr) : stream_.flag(true, kHasMore);
+  const std::span all = std::span(entry.receipts).first(std::min(entry.receipts.size(), kMaxReceiptsSent));
+  const std::size_t stored = way == Way::as_stored ? all.size() : 0;
+  if (stream_.flag(way != Way::brief, kIsPacked)) {
+    add_packed(entry, thread, all.first(stored));
+  } else if (!add_brief(entry, thread, known, roster)) {
+    return false;
+  }
+  receipts_.code(stream_, all.subspan(stored), entry.entry, entry.parcel.hash);
+
+  const Chain& chain = thread.chain;
   const bool quotes = chain.shared != Digest{};
   Writer out;
   out.varint(packed_count_ * kOnePacked + (chain.is_ahead ? kIsAhead : 0) + (quotes ? kQuotesAnEnd : 0));
   if (quotes) out.word(quote_of(chain.shared));
   out.raw(packed_.view());
-  if (std::optional<BitCoder> coder = brief_) {
-    coder->flag(false, kHasMore);
-    receipts_.finish(*coder);
-    out.raw(coder->take());
-  }
+  BitCoder ended = stream_;
+  ended.flag(false, kHasMore);
+  receipts_.finish(ended);
+  out.raw(ended.take());
   bytes_ = out.take();
+  return ended.ok();
 }
 
 bool BatchWriter::add(const StoredEntry& entry, Form form, Thread& thread, const Known& known,
                       const Roster& roster, std::size_t room) {
-  BatchWriter longer = *this;
-  Thread further = thread;
-  if (form == Form::packed || !longer.add_brief(entry, further, form == Form::lean ? known : Known(), roster)) {
-    longer = *this;
-    longer.add_packed(entry, further);
+  for (const Way way : {Way::brief, Way::packed, Way::as_stored}) {
+    if (way == Way::brief && form == Form::packed) continue;
+    BatchWriter longer = *this;
+    Thread further = thread;
+    if (!longer.add_as(way, entry, further, form == Form::lean ? known : Known(), roster)) continue;
+    if (longer.size() > room) break;
+    *this = std::move(longer);
+    thread = std::move(further);
+    return true;
   }
-  longer.finish(thread.chain);
-  if (longer.size() > room) return false;
-  *this = std::move(longer);
-  thread = std::move(further);
-  return true;
+  return false;
 }
 
 std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context,
@@ -153,14 +172,7 @@ std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thr
     if (!entry) return std::nullopt;
     entries.push_back(std::move(*entry));
   }
-  if (!in.done()) {
-    std::vector<StoredEntry> briefs = read_briefs(in.rest(), further, context);
-    if (briefs.empty() || entries.size() + briefs.size() > kMaxEntries) return std::nullopt;
-    for (StoredEntry& brief : briefs) {
-      const auto later = std::ranges::find_if(entries, [&](const StoredEntry& one) { return one.parcel.seq > brief.parcel.seq; });
-      entries.insert(later, std::move(brief));
-    }
-  }
+  if (!in.done() && !read_stream(in.rest(), entries, further, context)) return std::nullopt;
   const DeviceId issuer = thread.log.device;
   for (auto one = entries.begin(); one != entries.end(); ++one) {
     const bool is_linked = one + 1 != entries.end() && one[1].entry.previous == one->parcel.hash;

@@ -52,13 +52,17 @@ class BatchWriter {
   [[nodiscard]] const Bytes& bytes() const { return bytes_; }
 
  private:
+  /// Each is for what the one before cannot write. The last has its receipts whole too.
+  enum class Way : std::uint8_t { brief, packed, as_stored };
+
+  /// After a failure, it and the thread are of no more use.
+  bool add_as(Way way, const StoredEntry& entry, Thread& thread, const Known& known, const Roster& roster);
   bool add_brief(const StoredEntry& entry, Thread& thread, const Known& known, const Roster& roster);
-  void add_packed(const StoredEntry& entry, Thread& thread);
-  void finish(const Chain& chain);
+  void add_packed(const StoredEntry& entry, Thread& thread, std::span<const Receipt> receipts);
 
   std::size_t packed_count_ = 0;
   Writer packed_;
-  std::optional<BitCoder> brief_;
+  BitCoder stream_;
   ReceiptCoder receipts_;
   Bytes bytes_;
 };
