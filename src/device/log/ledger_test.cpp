@@ -84,6 +84,34 @@ TEST(FarDebt, OfAWholeHistoryHoldsUpNoNewStamp) {
   }
 }
 
+// The issuer is less than a fall from either end, so its stamp needs both.
+TEST(OldWord, OfAFarHolderMakesNoPairWithOneThatGotTheStampLater) {
+  for (const bool dies : {false, true}) {
+    LogMesh mesh(22, 1, {}, 2);
+    mesh.survey();
+    mesh.run(30 * kSecond);
+    mesh.stamp(10);
+    mesh.run(kClearWithin);
+    const StampResult issued = mesh.await(mesh.stamp(10));
+    const auto far_holders = [&] {
+      std::vector<DeviceId> holders = mesh.holders_of(issued);
+      std::erase_if(holders, [](DeviceId one) { return one >= 8 && one <= 12; });
+      return holders;
+    };
+    while (far_holders().empty()) mesh.run(kMillisecond);
+    const DeviceId first = far_holders()[0];
+    // Its answer leaves, and the other copy is held up on its way.
+    const DeviceId last = first < 10 ? 21 : 0;
+    mesh.nodes[last].stalled = true;
+    mesh.run(kSecond);
+    if (dies) mesh.stop(first);
+    mesh.nodes[last].stalled = false;
+    for (int second = 0; second < 20; ++second, mesh.run(kSecond))
+      ASSERT_TRUE(mesh.report(10).exposed > 0 || is_really_clear(mesh, issued)) << second;
+    EXPECT_TRUE(dies || mesh.report(10).exposed == 0);
+  }
+}
+
 TEST(OldWord, OfTheArchivesErasesNothingAfterAPause) {
   for (const bool pauses : {false, true}) {
     LogMesh mesh(5, 1, {3, 4});

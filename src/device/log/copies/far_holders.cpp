@@ -5,8 +5,6 @@
 namespace meshtime {
 namespace {
 
-using Apart = Topology::Apart;
-
 /// The rests between ways that are explored grow so slowly that an opening which is not told, as it follows
 /// another within a minute, is still found in time.
 constexpr Nanos kExploringSlowsBy = 2500 * kMillisecond;
@@ -15,7 +13,6 @@ constexpr Nanos kExploreEveryOnMains = 25 * kSecond;
 constexpr Nanos kExploreEveryOnBattery = 600 * kSecond;
 /// A battery rests so many times as long for the sake of entries that an archive has.
 constexpr Nanos kLeisure = 24;
-constexpr Nanos kAnswerLasts = kClearWithin / 4;
 constexpr Nanos kUsualHops = kDevicesInAFall / net::Surroundings::kLongestHop + 1;
 constexpr Nanos kScoutsPatience = 30 * kSecond;
 constexpr Nanos kFetchEveryOnBattery = 4 * kSecond;
@@ -92,23 +89,12 @@ bool FarHolders::note(const LogId& log, const net::Heading& heading, const State
     return false;
   Copy end{said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.way, said.short_by)};
   const LogState& before = store_.state(log);
-  const RangeSet was_clear = topology_.spread(before, Apart::probably);
   const Copy* known = find_copy(before.copies, end);
   // What a vehicle has sent there by the relays' reckoning has yet to be judged by the map.
   if (moves() && known != nullptr && known->short_by == 0 && heading.follows_a_route()) end.short_by = 0;
-  store_.note_copy(
-      log, end.with(said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log))));
-  std::erase_if(answered_, [&](const auto& one) { return context_.now - one.second > kAnswerLasts; });
-  answered_[end.device] = context_.now;
-  const RangeSet clear =
-      (kept & topology_.spread_among_holders(store_.state(log), Apart::probably)) - was_clear;
+  const RangeSet held = said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log));
+  const RangeSet clear = kept & ledger_.note_far_word(log, end.with(held));
   if (clear.empty()) return true;
-  for (const Copy& other : store_.state(log).copies) {
-    // It may have lost its disk while the way to this one was shut.
-    if (const RangeSet paired = other.held & clear;
-        other.kind == Copy::Kind::far && !paired.empty() && !answered_.contains(other.device))
-      watch_.put_on_trial(other, {log, paired.first()});
-  }
   if (moves()) store_.note_far(log, clear);
   explored_ = 0;
   return true;

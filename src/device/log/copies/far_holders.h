@@ -12,12 +12,13 @@ class FarHolders {
  public:
   /// `on_ended` is called after each request.
   FarHolders(Context& context, LogStore& store, Replicator& replicator, Topology& topology,
-             HolderWatch& watch, std::function<void()> on_ended)
+             HolderWatch& watch, Ledger& ledger, std::function<void()> on_ended)
       : context_(context),
         store_(store),
         replicator_(replicator),
         topology_(topology),
         watch_(watch),
+        ledger_(ledger),
         on_ended_(std::move(on_ended)) {}
 
   /// Sends some of what the job owes, unless all is hemmed in by now. Uploads begin at `inward`.
@@ -51,9 +52,9 @@ class FarHolders {
   Replicator& replicator_;
   Topology& topology_;
   HolderWatch& watch_;
+  Ledger& ledger_;
   std::function<void()> on_ended_;
   Progress progress_;
-  std::map<DeviceId, Uptime> answered_;  ///< The holders that have lately taken a batch.
   int explored_ = 0;  ///< Ways tried since the last opening, or since entries last got clear.
   Uptime explored_at_;
   Uptime look_at_;

@@ -26,6 +26,8 @@ constexpr Nanos kGoneAfterAStart = 180 * kSecond;
 constexpr Nanos kSeekFor = 40 * kSecond;
 /// A new far holder that keeps nothing is found out in time for another to be found.
 constexpr Nanos kFirstCheckAfter = 5 * kSecond;
+/// A far holder that must speak again is not asked before this, as its answer to a batch does as well.
+constexpr Nanos kNextBatchWithin = kClearWithin / 4;
 constexpr Nanos kCheckFarEvery = 120 * kSecond;
 /// Where the air allows, a loss is known within the time that a stamp has to get clear.
 constexpr Nanos kCheckFarOnMainsEvery = kClearWithin * 3 / 4;
@@ -70,7 +72,10 @@ void HolderWatch::on_collected(const Acknowledgement& notice) {
     just_collected_.clear();
   if (!net::contains(just_collected_, notice.last)) just_collected_.push_back(notice.last);
   // A collector frees a device's logs one after another.
-  for (auto& [key, contact] : contacts_) contact.ask_at = context_.now + kSecond / 2;
+  for (auto& [key, contact] : contacts_) {
+    contact.ask_at = context_.now + kSecond / 2;
+    std::erase(contact.unheeded, notice.last);
+  }
 }
 
 void HolderWatch::on_round(const net::Advert& advert) {
@@ -127,12 +132,6 @@ Uptime HolderWatch::ask_to_prove(const Copy& far, const Place& place) {
   contact.to_check = true;
   contact.to_prove = place;
   return look_at_ = context_.now;
-}
-
-void HolderWatch::put_on_trial(const Copy& far, const Place& place) {
-  ask_to_prove(far, place);
-  if (const auto found = contacts_.find({far.kind, far.device}); found != contacts_.end())
-    ledger_.audit_of(far.device).on_trial = found->second.to_check = true;
 }
 
 Nanos HolderWatch::known_for(DeviceId neighbour) const {
@@ -276,6 +275,10 @@ void HolderWatch::list_contacts() {
       contact.to_check = contact.to_check || ledger_.audit_of(key.second).proven == kLongAgo ||
                          !context_.on_battery() || now >= watched_until_ ||
                          now - contact.checked >= kCheckWatchedOnBattery;
+    }
+    if (key.first != kNear && !contact.asking) {
+      const Ledger::Audit& audit = ledger_.audit_of(key.second);
+      contact.to_check |= !audit.unconfirmed.empty() && now - audit.unconfirmed_since >= kNextBatchWithin;
     }
     if (!is_gone(key, contact)) continue;
     if (!vehicle || (key.first == kNear && is_parked_since(contact.in_reach))) give_up(key);
@@ -497,7 +500,7 @@ bool HolderWatch::note_holdings(const Key& key, const Statement& statement, bool
     const RangeSet gone = had - copy.held;
     lost = lost || !(gone - safely_archived(state.copies)).empty();
     if (statement.made_room && key.first == kNear) store_.note_released(log, gone);
-    store_.note_copy(log, std::move(copy));
+    key.first == kNear ? store_.note_copy(log, copy) : void(ledger_.note_far_word(log, copy));
   }
   return lost;
 }

@@ -58,8 +58,6 @@ class HolderWatch {
   [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
   /// Has a far holder prove this entry, unless it is being asked already. Returns since when it has been.
   Uptime ask_to_prove(const Copy& far, const Place& place);
-  /// It is asked to prove the entry, and is in doubt until it has answered.
-  void put_on_trial(const Copy& far, const Place& place);
   /// The far holders that have claimed an entry which they could not prove.
   [[nodiscard]] const std::vector<DeviceId>& distrusted() const { return distrusted_; }
   /// How long ago it may first have met the neighbour.

@@ -105,6 +105,28 @@ void Ledger::strike_out(const LogId& log, const std::function<bool(const Copy&)>
   }
 }
 
+// Two words make a pair only if both were true at once.
+RangeSet Ledger::note_far_word(const LogId& log, const Copy& far) {
+  const auto probably = Topology::Apart::probably;
+  const RangeSet before = topology_.spread(store_.state(log), probably);
+  store_.note_copy(log, far);
+  const LogState& state = store_.state(log);
+  const RangeSet gained = (far.held & topology_.spread_among_holders(state, probably)) - before;
+  const auto is_not_another = [&](const Copy& one) { return one.kind != Copy::Kind::far || one.is_at(far); };
+  const RangeSet paired =
+      gained.empty() ? gained : gained - topology_.spread_among_holders(state, probably, is_not_another);
+  for (auto& [device, audit] : audits_) {
+    const Copy* other = state.copy_at(device, Copy::Kind::far);
+    if (device == far.device) {
+      audit.unconfirmed.erase(log);
+    } else if (other != nullptr && log.device == context_.self() && !(other->held & paired).empty()) {
+      if (audit.unconfirmed.empty()) audit.unconfirmed_since = context_.now;
+      audit.unconfirmed[log] = audit.unconfirmed[log] | (other->held & paired);
+    }
+  }
+  return gained;
+}
+
 void Ledger::note_entries(const LogId& log) {
   if (is_current(log))
     births_[static_cast<std::size_t>(log.stream)].note(store_.state(log).end, context_.now);
@@ -137,8 +159,12 @@ Spread Ledger::spread(const LogId& log) const {
   const auto counts = [&](const Copy& copy) {
     return copy.kind != Copy::Kind::far || log.device != context_.self() || !is_in_doubt(copy.device);
   };
-  return {topology_.spread(state, Topology::Apart::surely, counts),
-          topology_.spread(state, Topology::Apart::probably)};
+  RangeSet proven = topology_.spread(state, Topology::Apart::surely, counts);
+  for (const auto& [device, audit] : audits_) {
+    if (const auto places = audit.unconfirmed.find(log); places != audit.unconfirmed.end())
+      proven = proven - places->second;
+  }
+  return {proven, topology_.spread(state, Topology::Apart::probably)};
 }
 
 Assessment Ledger::assess(const LogId& log, Duty duty, Uptime now) const {

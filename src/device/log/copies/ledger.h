@@ -27,6 +27,9 @@ class Ledger {
     bool failed = false;    ///< Its last answer to a check was no proof.
     Uptime proven = kLongAgo;
     LogId proven_log;  ///< With a proof it says what it has of that log, and of no other.
+    /// Places that it would have spread together with another holder, which got them after it last spoke.
+    std::map<LogId, RangeSet> unconfirmed;
+    Uptime unconfirmed_since;
   };
   /// Of the device's own entries of stamps, and those of lost issuers.
   struct Exposure {
@@ -55,6 +58,8 @@ class Ledger {
   /// The archives in reach have been asked about a log, and these have answered. Any other is struck out if
   /// its word is long past. Otherwise that lapses now, unless its rounds are heard.
   void note_inventory(const LogId& log, std::span<const Copy> answers);
+  /// A far holder has said what it has. Returns the places that seem to be spread now, and were not.
+  RangeSet note_far_word(const LogId& log, const Copy& far);
   Audit& audit_of(DeviceId far_holder) { return audits_[far_holder]; }
   void end_audit(DeviceId far_holder) { audits_.erase(far_holder); }
   /// An issuer says whether its disk is dead. It is as good as lost while that is so.

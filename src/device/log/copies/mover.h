@@ -13,7 +13,7 @@ class Mover {
  public:
   Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
         Topology& topology, Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch,
-        const Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
+        Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -23,12 +23,15 @@ class Mover {
         watch_(archive_watch),
         ledger_(ledger),
         sign_checkpoint_(std::move(sign_checkpoint)),
-        far_(context, store, replicator, topology, holder_watch, [this] { look_at_ = context_.now; }) {}
+        far_(context, store, replicator, topology, holder_watch, ledger,
+             [this] { look_at_ = context_.now; }) {}
 
   /// The log may have new debts.
   void wake(const LogId& log);
   /// Any of the device's own may.
   void wake();
+  /// What the log has now waits for no company on its way to a first archive.
+  void hasten(const LogId& log);
   /// The roster has changed, or the store has opened. Far copies are judged again by the survey.
   void on_roster();
   /// Ways that failed or ended short may now lead on.
