@@ -33,6 +33,8 @@ constexpr Nanos kJudgingShare = 5;
 constexpr std::chrono::seconds kWaitForVerdicts(10);
 /// After its first judgement, it leaves the other cores to the mirror.
 constexpr std::size_t kJudgingThreads = 2;
+/// By then a stamp that nothing has followed has its caution.
+constexpr Nanos kLastStampsDueWithin = 45 * kSecond;
 /// In a cursor, before `Told::sum`.
 constexpr char kSumMark = '_';
 
@@ -91,6 +93,7 @@ class Follower {
       position_ = each.position;
       if (each.signature && each.verdict.in_doubt && !each.is_fork) told_.add(each.id, each.count);
       heed_other_tries(each, rivals);
+      if (docket_.last_stamps().contains(each.id)) cautioned_.insert(each.id);
       if (wants_news_ || !each.is_fork) print(line_of(each.is_fork ? "fork" : "event", each));
     }
     position_ = {batch.end};
@@ -118,7 +121,8 @@ class Follower {
       while (tell_next()) flush();
       if (is_judged) tell_doubts();
       flush();
-      if (!judging_.valid() && host_now() >= judge_at_ && judged_ != state()) begin_judging();
+      if (!judging_.valid() && host_now() >= judge_at_ && (judged_ != state() || host_now() >= again_at_))
+        begin_judging();
     }
     // A judgement may have minutes to go, and its catalogue outlasts a kill.
     tries_.reset();
@@ -204,7 +208,8 @@ class Follower {
   /// On another thread, so that events need not wait for it.
   void begin_judging() {
     const std::size_t threads = judged_ ? std::min(threads_, kJudgingThreads) : threads_;
-    judged_ = state();
+    const bool is_new = std::exchange(judged_, state()) != state();
+    again_at_ = is_new && wants_news_ ? host_now() + kLastStampsDueWithin : HostTime::never();
     judge_at_ = host_now();
     judging_ = std::async(std::launch::async,
                           [this, threads] { return Docket(open_archive(arguments_, "ARCHIVE"), threads); });
@@ -288,6 +293,19 @@ class Follower {
       if (is_known && !is_news) continue;
       if (const auto event = judged(id); event && event->verdict.in_doubt) print(news_of("doubt", *event));
     }
+    if (wants_news_) tell_cautions();
+  }
+
+  /// Of last stamps, as each comes to have that caution, and as it loses it.
+  void tell_cautions() {
+    std::set<StampId> standing = docket_.last_stamps();
+    keep_only_events(standing);
+    std::vector<StampId> changed;
+    std::ranges::set_symmetric_difference(std::exchange(cautioned_, standing), standing,
+                                          std::back_inserter(changed));
+    for (const StampId& id : changed) {
+      if (const auto event = judged(id)) print(news_of("caution", *event));
+    }
   }
 
   [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each, const std::string& id = {}) const {
@@ -338,9 +356,11 @@ class Follower {
   Told told_{start_.told};
   std::set<StampId>
       charged_;  ///< With news, a doubt has a line of its own in each run, even if its event's said so.
-  std::set<StampId> retried_;  ///< In doubt only because another try of the event may have come first.
+  std::set<StampId> cautioned_;  ///< Told in this run as last stamps.
+  std::set<StampId> retried_;    ///< In doubt only because another try of the event may have come first.
   std::optional<std::pair<archive::Cursor, Digest>> judged_;
   HostTime judge_at_;  ///< While it is judging, when that began.
+  HostTime again_at_;  ///< Though nothing has arrived.
   std::future<Docket> judging_;
 };
 
@@ -373,7 +393,8 @@ void add_events_command(Commands& commands) {
            {archive_parameter(),
             {"--after", Parameter::optional, "The cursor of the last line that was dealt with, or `end`"},
             {"--follow", Parameter::flag, "Go on as more arrive"},
-            {"--news", Parameter::flag, "Also print other tries and forks, and every doubt that stands"},
+            {"--news", Parameter::flag,
+             "Also print other tries and forks, every doubt that stands, and the cautions on last stamps"},
             jobs_parameter()}),
        run_events});
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "host/os/workers.h"
+#include "inquiry/judge/last_stamps.h"
 
 namespace meshtime::stream {
 namespace {
@@ -39,6 +40,19 @@ std::map<StampId, bool> doubted_of(DeviceId device, const Verdicts& verdicts, co
   return doubted;
 }
 
+std::set<StampId> last_stamps_of(DeviceId device, const Verdicts& verdicts, const Archive& archive) {
+  std::set<StampId> ids;
+  const auto take = [&](const Entry& entry) {
+    for (std::size_t index = 0; index < entry.stamps.size(); ++index)
+      ids.insert({entry.log, entry.seq, index});
+  };
+  for (const Finding& finding : verdicts.dossier().findings()) {
+    if (is_of_last_stamps(finding))
+      archive.volume(device).walk({finding.log, finding.first, finding.last + 1}, {.on_entry = take});
+  }
+  return ids;
+}
+
 }  // namespace
 
 Docket::Docket(const Archive& archive, std::size_t threads) {
@@ -54,6 +68,8 @@ Docket::Docket(const Archive& archive, std::size_t threads) {
     shares[job] = doubted_of(device, *devices_.at(device), judge);
   });
   for (std::map<StampId, bool>& share : shares) doubted_.merge(share);
+  for (const auto& [device, verdicts] : devices_)
+    last_stamps_.merge(last_stamps_of(device, *verdicts, archive));
   count_ = archive.snapshot()->cursor().count;
   roster_head_ = archive.roster()->head();
   flags_ = judge.flags();

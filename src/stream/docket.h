@@ -23,6 +23,8 @@ class Docket {
   [[nodiscard]] const Digest& roster_head() const { return roster_head_; }
   /// Each with whether that is for more than its other tries.
   [[nodiscard]] const std::map<StampId, bool>& doubted() const { return doubted_; }
+  /// Those that have the caution on a start's last stamps.
+  [[nodiscard]] const std::set<StampId>& last_stamps() const { return last_stamps_; }
 
  private:
   std::uint64_t count_ = 0;
@@ -30,6 +32,7 @@ class Docket {
   std::optional<inquiry::FlagBook> flags_;
   std::map<DeviceId, std::unique_ptr<inquiry::Verdicts>> devices_;
   std::map<StampId, bool> doubted_;
+  std::set<StampId> last_stamps_;
 };
 
 }  // namespace meshtime::stream

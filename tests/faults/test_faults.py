@@ -21,6 +21,7 @@ BIN = Path(sys.argv.pop(1))
 FAULTS = Path(__file__).resolve().parents[2] / "scenarios/faults"
 TIGHT_US = 200
 REACH = 4  # Devices, each way along a tunnel.
+CHECKED_AND_TRAILED_NS = 25.6e9  # A clock is checked within 5.5 s, and neighbours write a trail every 20 s.
 JUST_BEFORE_NS = 10**9  # A far copy takes longer.
 LONE_WITNESS = "unwitnessed: only one neighbour's receipt dates it to within 20 s"
 Test = Callable[..., None]
@@ -226,10 +227,12 @@ class Records(Case):
                 and {row["caution"] for row in held if row} == {LONE_WITNESS})
 
     def is_a_last_stamp(self, stamp: dict[str, str], event: dict[str, str], stamps: list[dict[str, str]]) -> bool:
-        """A fall took its device, which made no stamp late enough to show that its clock was checked."""
-        last = max(int(each["true_ns"]) for each in stamps if each["device"] == stamp["device"])
+        """A fall took its device so soon after it that nothing has to show that its clock was checked."""
         return (event["caution"].startswith("unwitnessed: its device may have stopped") and ";" not in event["caution"]
-                and not (self.out / "devices" / stamp["device"]).exists() and last - int(stamp["true_ns"]) < 5.6e9)
+                and not (self.out / "devices" / stamp["device"]).exists()
+                and any(0 <= fall - int(stamp["true_ns"]) < CHECKED_AND_TRAILED_NS for fall in self.falls_ns)
+                and not any(each["device"] == stamp["device"] and int(each["true_ns"]) - int(stamp["true_ns"]) > 5.6e9
+                            for each in stamps))
 
     def compare_with_truth(self, events: dict[str, dict[str, str]]) -> None:
         stamps = [row for row in rows(self.out / "stamps.csv") if row["recovered"] == "1"]

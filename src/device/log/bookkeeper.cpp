@@ -82,6 +82,7 @@ void Bookkeeper::on_checkpoint(const Checkpoint& checkpoint) {
 void Bookkeeper::run_disk() {
   store.run();
   journal.run();
+  if (journal.follow_last_stamp()) mover.hasten({context.self(), context.boot(), Stream::journal});
 }
 
 void Bookkeeper::run_copies() {

@@ -99,7 +99,7 @@ class LogMesh {
     // Of a gateway:
     TestDisk archive;
     std::map<LogId, ArchiveTally> tallies;
-    std::size_t entries_taken = 0;    ///< Repeats included.
+    std::size_t entries_taken = 0;    ///< Of stamps, and repeats of any.
     bool cabled = true;               ///< To the other gateways.
     bool discards = false;            ///< Says that it has batches, and keeps none.
     std::optional<DeviceId> refuses;  ///< Takes none of this device's entries.
@@ -365,11 +365,13 @@ class LogMesh {
     }
     if (node.refuses == batch.log.device) batch.rows.clear();
     if (node.verifies) std::erase_if(batch.rows, [&](const Row& row) { return is_forged(row); });
-    if (!node.discards) node.archive.apply({.puts = batch.rows});
     for (const Row& row : batch.rows) {
       const auto place = parse_place(row.key);
-      node.entries_taken += place && place->kind == RowPlace::Kind::entry ? 1U : 0U;
+      const bool counts =
+          batch.log.stream == Stream::stamps || node.archive.rows.contains(memory_key(row.key));
+      node.entries_taken += place && place->kind == RowPlace::Kind::entry && counts ? 1U : 0U;
     }
+    if (!node.discards) node.archive.apply({.puts = batch.rows});
     LogHolding holding = node.tallies[batch.log].add(batch);
     holding.retired = holding.held & node.retired;
     holding.retired_confirmed = node.retired_confirmed;

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "device/log/test_mesh.h"
 #include "device/net/packet.h"
 #include "device/record/record.h"
@@ -475,6 +477,22 @@ TEST(Missing, AGatewayThatNeverTookALogLearnsOverTheCableWhatOthersHave) {
   tunnel.wait(300);
   EXPECT_EQ(tunnel.archived(28, last), 3);
   EXPECT_EQ(tunnel.nodes[28].entries_taken, 3);
+}
+
+TEST(Upload, OneHeadFollowsAQuietDevicesLastStampAndNoneABusyOnes) {
+  Tunnel tunnel(8, {0});
+  const LogId journal{5, tunnel.nodes[5].boot, Stream::journal};
+  const auto heads = [&] {
+    return std::ranges::count_if(std::views::iota(Seq{0}, Seq{9}), [&](Seq seq) {
+      return tunnel.nodes[0].archive.rows.contains(memory_key(entry_key(journal, seq)));
+    });
+  };
+  for (int stamp = 0; stamp < 5; ++stamp, tunnel.wait(10)) tunnel.stamp_many(5, 1);
+  EXPECT_EQ(heads(), 0);
+  tunnel.wait(3);
+  EXPECT_EQ(heads(), 1);
+  tunnel.wait(600);
+  EXPECT_EQ(heads(), 1);
 }
 
 TEST(Missing, CopiesOfALiveIssuerStayWhereTheyAre) {

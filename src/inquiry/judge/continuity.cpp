@@ -6,6 +6,7 @@
 
 #include "common/base/wide.h"
 #include "device/roster/signed_roster.h"
+#include "inquiry/intake/readings.h"
 #include "inquiry/intake/remains.h"
 #include "inquiry/issuers.h"
 #include "inquiry/judge/dating.h"
@@ -499,7 +500,11 @@ Continuity check_continuity(const Archive& archive, const FlagBook& flags, const
 void report_tails(const Archive& archive, const FlagBook& flags, DeviceId device, const Continuity& logs,
                   const Report& report) {
   if (archive.excerpt()) return;
-  for (const auto& [log, last] : logs.last_stamps) last.report(log, flags, report);
+  std::optional<MeshTime> fed_until;
+  for (const auto& [gateway, time] :
+       logs.last_stamps.empty() ? std::map<DeviceId, MeshTime>() : reach_of(archive))
+    fed_until = std::max(fed_until, std::optional(time));
+  for (const auto& [log, last] : logs.last_stamps) last.report(log, flags, fed_until, report);
   const Issuers issuers(archive, device);
   const HeardReadings& heard = flags.readings();
   // The time before a renumbered device's first start is told of under its new number.

@@ -12,6 +12,8 @@ namespace {
 
 /// Where even a clean stop leaves a log open, a holder that had the stamp this soon is enough.
 constexpr Nanos kPrompt = 20 * kMillisecond;
+/// A quiet device signs a head one silence later than it could, and that has two more to reach a gateway.
+constexpr Nanos kSilencesOfAHeadsWay = 3;
 constexpr std::string_view kOpening =
     "its device may have stopped before neighbours could check its clock again";
 constexpr std::string_view kEnding =
@@ -71,14 +73,18 @@ void LastStamps::finish(const LastStamps& journal, MeshTime signed_until, bool w
   });
 }
 
-void LastStamps::report(const LogId& log, const FlagBook& flags, const Report& report) const {
+void LastStamps::report(const LogId& log, const FlagBook& flags, std::optional<MeshTime> fed_until,
+                        const Report& report) const {
   const MineRules& rules = flags.roster().rules();
   const auto heard = flags.readings().find(log);
+  const MeshTime reached =
+      fed_until ? std::max(flags.reached(), *fed_until) - kSilencesOfAHeadsWay * Pace(rules).silence
+                : flags.reached();
   Runs runs(report);
   for (const auto& [seq, reading, time, can_be_closed] : unchecked_) {
     if (heard != flags.readings().end() && is_checked(reading, std::optional(heard->second.latest), rules))
       continue;
-    if (was_cut_short_ || (can_be_closed && is_checked(time, std::optional(flags.reached()), rules)))
+    if (was_cut_short_ || (can_be_closed && is_checked(time, std::optional(reached), rules)))
       runs.add(
           {log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kOpening).append(kEnding)});
   }

@@ -22,8 +22,9 @@ class LastStamps {
   /// Takes what the start's other log shows, and how the start is known to have ended.
   void finish(const LastStamps& journal, MeshTime signed_until, bool was_cut_short, const MineRules& rules);
   /// Those that no neighbour's trail has checked either. The device may yet speak for them, until the archive
-  /// has anything from after that was due.
-  void report(const LogId& log, const FlagBook& flags, const Report& report) const;
+  /// has anything from after that was due. One that gateways add to as they go has reached `fed_until`.
+  void report(const LogId& log, const FlagBook& flags, std::optional<MeshTime> fed_until,
+              const Report& report) const;
   [[nodiscard]] bool empty() const { return unchecked_.empty(); }
   auto kept() { return std::tie(newest_, unchecked_, was_cut_short_); }
 

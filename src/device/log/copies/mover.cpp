@@ -88,6 +88,13 @@ void Mover::wake(const LogId& log) {
   look_at_ = context_.now;
 }
 
+void Mover::hasten(const LogId& log) {
+  wake(log);
+  for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
+    if (kCopyRules[i].to == To::first_archive) indebted_[log].by_rule[i].open_before = store_.state(log).end;
+  }
+}
+
 void Mover::wake() {
   const bool is_new = archives_.steady_for() == 0;
   for (const auto& [log, state] : store_.own_logs()) {

@@ -10,6 +10,9 @@ constexpr std::size_t kMaxUnsynced = 32;
 constexpr std::size_t kDenseTrailsPerWrite = 15;
 constexpr Nanos kAccusationEvery = 300 * kSecond;
 constexpr Nanos kAccusationsAtOnce = 8;
+/// Each head costs an upload. See journal/archive/a-head-after-the-last-stamp.md.
+constexpr Nanos kQuietOnMains = 11 * kSecond;
+constexpr Nanos kQuietOnBattery = 60 * kSecond;
 
 }  // namespace
 
@@ -76,6 +79,18 @@ void Journal::sign_head(SignedHead::Occasion occasion) {
   add({head_note({occasion, stamped(), now.interval ? now.interval->earliest : MeshTime{},
                   now.true_interval ? now.true_interval->earliest : TrueTime{}})},
       false);
+}
+
+bool Journal::follow_last_stamp() {
+  const LogState& stamps = store_.state({context_.self(), context_.boot()});
+  if (std::exchange(stamped_, stamps.end) != stamps.end) {
+    quiet_at_ = context_.now + (context_.on_battery() ? kQuietOnBattery : kQuietOnMains);
+  }
+  if (!quiet_at_.due(context_.now) || !stamps.archived().contains(stamps.end - 1) || closed_ || !writable())
+    return false;
+  quiet_at_.clear();
+  sign_head(SignedHead::Occasion::routine);
+  return true;
 }
 
 Uptime Journal::Accused::can_pay_at() const { return paid_at - (kAccusationsAtOnce - 1) * kAccusationEvery; }

@@ -33,6 +33,9 @@ class Journal {
   void write_trails(std::size_t least = 0);
   /// Writes them, and a dated head. Nothing may be stamped after a closing one.
   void sign_head(SignedHead::Occasion occasion);
+  /// Signs a head once an archive has the newest stamp and no other has followed it for a while, to show that
+  /// the device ran on. True if it has, and that should be sent.
+  bool follow_last_stamp();
   [[nodiscard]] bool is_closed() const { return closed_; }
   /// Writes the accusations and clearings that have waited. True if there were any.
   bool run();
@@ -66,6 +69,8 @@ class Journal {
   std::map<DeviceId, Accused> accused_;
   Deadline due_;
   std::optional<std::pair<Uptime, Seq>> last_asked_;
+  Seq stamped_ = 0;    ///< When it last looked,
+  Deadline quiet_at_;  ///< and when those want a head after them.
   bool inherited_ = false;
   bool closed_ = false;
 };
