@@ -382,6 +382,29 @@ TEST(RetryKey, WaitsForTheOneNeighbourThatHasNotToldAnEmptyDiskWhatItHolds) {
   EXPECT_EQ(mesh.await(retry).id, issued.id);
 }
 
+// On many channels, each neighbour has to be searched for.
+TEST(RetryKey, WaitsForHoldersThatAnEmptyDiskIsSlowToMeet) {
+  for (const DeviceId met_at_once : {0U, 1U}) {
+    LogMesh mesh(7, 1, {}, 3);
+    std::vector<RosterEntry> entries;
+    for (DeviceId device = 0; device < 7; ++device) entries.push_back({test_key(device).public_key});
+    MineRules rules;
+    rules.ratings.channels = 16;
+    mesh.install(open_roster(build_roster(test_key(~0U), rules, entries)));
+    mesh.nodes[1].cut_off = true;
+    mesh.run(60 * kSecond);
+    const StampResult issued = mesh.stamp_batch(0, 0, 1)[0];
+    mesh.nodes[1].cut_off = false;
+    mesh.run(60 * kSecond);
+    mesh.is_parted = [&](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > met_at_once; };
+    mesh.wipe(0);
+    const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
+    mesh.run(20 * kSecond);
+    mesh.is_parted = {};
+    EXPECT_EQ(mesh.await(retry).id, issued.id) << met_at_once;
+  }
+}
+
 TEST(RetryKey, IsNotSignedAgainOnADiskTooFullToTakeTheFirstTryBack) {
   LogMesh mesh(4);
   mesh.stamp_batch(0, 1, 1);

@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMostDevices = 256;
 constexpr std::size_t kSoughtAtOnce = 6;
 constexpr Nanos kSoughtForRounds = 20;
+/// The first few come back while the neighbours are being met, and say nothing of the pace.
+constexpr std::size_t kEntriesOfAPace = 16;
 
 }  // namespace
 
@@ -78,8 +80,18 @@ bool CatchUp::awaits_a_list() const {
   return (has_lost_some() || (has_forgotten() && answered_.empty())) && may_yet_answer(kLongestForALog);
 }
 
+bool CatchUp::is_meeting() const {
+  return has_forgotten() && !roll_called_ && !context_.is_vehicle(context_.self()) &&
+         !surroundings_.knows_all();
+}
+
+bool CatchUp::may_end_by(Uptime then) const {
+  const bool has_no_pace = has_lost_some() && restorer_.restored() < kEntriesOfAPace;
+  return is_meeting() || (has_no_pace && restorer_.is_fetching_stamps()) || restorer_.will_end_by(then);
+}
+
 bool CatchUp::is_under_way() const {
-  return !context_.neighbours_asked || restorer_.is_fetching_stamps() || is_held_up() ||
+  return !context_.neighbours_asked || is_meeting() || restorer_.is_fetching_stamps() || is_held_up() ||
          may_yet_answer(kLongestWait) || (context_.now < searching_until_ && !to_seek().empty());
 }
 

@@ -31,7 +31,8 @@ class CatchUp {
   /// At most one known neighbour has not answered, and all that the others listed is back. Each stamp has two
   /// holders, so only one that was left with strangers can be missing.
   [[nodiscard]] bool is_complete() const { return roll_called_ && !restorer_.lacks_stamps(); }
-  [[nodiscard]] bool will_end_by(Uptime then) const { return restorer_.will_end_by(then); }
+  /// Entries may be on their way, and nothing shows that they cannot all be back by then.
+  [[nodiscard]] bool may_end_by(Uptime then) const;
   [[nodiscard]] bool has_lost_some() const { return remembered_ || restorer_.restored() > 0; }
   /// This start is the first with its key.
   [[nodiscard]] bool is_first_start() const {
@@ -50,6 +51,8 @@ class CatchUp {
  private:
   [[nodiscard]] bool is_unasked(DeviceId device) const;
   [[nodiscard]] bool awaits_a_list() const;
+  /// A disk that has forgotten its holders has not listened for long enough to have heard them all.
+  [[nodiscard]] bool is_meeting() const;
   /// Whether a fixed neighbour that was met within that span has not answered.
   [[nodiscard]] bool may_yet_answer(Nanos patience) const;
   void search();

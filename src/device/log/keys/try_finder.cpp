@@ -7,6 +7,7 @@ namespace {
 
 constexpr Nanos kPollEvery = kSecond / 20;
 constexpr Nanos kLookAgainAfter = 2 * kSecond;
+constexpr Nanos kLongestLull = CatchUp::kLongestWait / 2;
 
 }  // namespace
 
@@ -129,9 +130,10 @@ void TryFinder::on_miss(Search search, bool met_damage) {
     search.give_up_at = search.give_up_at + (took - std::exchange(search.stall, took));
   const Uptime limit = search.began + search.stall + CatchUp::kLongestForALog;
   const bool is_worth_more = !search.request.urgent &&
-                             (catch_up_.will_end_by(limit) || (catch_up_.is_held_up() && obstacle().empty() &&
-                                                               context_.now + kLookAgainAfter < limit));
-  if (is_worth_more) search.give_up_at = std::max(search.give_up_at, context_.now + kLookAgainAfter);
+                             (catch_up_.may_end_by(limit) || (catch_up_.is_held_up() && obstacle().empty()));
+  // A lull between two reasons to wait is no reason to stop.
+  if (is_worth_more)
+    search.give_up_at = std::max(search.give_up_at, std::min(limit, context_.now + kLongestLull));
   if (context_.now >= search.give_up_at || search.began < cut_off_ ||
       (search.settled && is_settled() && !may_mend))
     return search.found(std::nullopt, met_damage || may_have_missed());

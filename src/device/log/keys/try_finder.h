@@ -21,7 +21,7 @@ std::vector<EventName> names_of(const StampRequest& request);
 
 /// A try that is missed costs only a second stamp, which every inquiry folds into the first. So a miss is
 /// looked up again only while entries are coming back, and for at most `CatchUp::kLongestWait`, unless the
-/// event is no alarm, and the whole log will soon be back or is held up within reach.
+/// event is no alarm, and the whole log may soon be back or is held up within reach.
 class TryFinder {
  public:
   /// With no try, `unsure` says that one may exist all the same.
