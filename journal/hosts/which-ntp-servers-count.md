@@ -34,17 +34,18 @@ Addresses, upstreams and fingerprints still join two feeds, as an operator's nam
 
 Joining used to be transitive, which chains needed and a liar could use. Now each pair that meets has a bit of its own, and two feeds are akin if they share a bit.
 
-## Devices of 0.5
+## Fingerprints at two rates
 
-They take two anchors with one server for two, and pass that time on to upgraded ones.
+A fingerprint lasts only until the server next sets its clock, so two anchors see the same one only if they ask at once. The first rule had each ask at multiples of its own `poll_s`, and give no pulse before it had. That left two faults, both on real chrony.
 
-| option | result |
-| --- | --- |
-| The second anchor of a pair keeps quiet | Not built: a liar that names a sound anchor's server would silence it |
-| Every beacon says that its sender has the rule | Not built: bytes in all beacons, and no UTC through older devices in every upgrade |
-| **Only a mine that has such a pair says so**, with a count of hops by which it dies out | Chosen. There, all neighbours that do not say it count as one with every named feed |
+| set-up | first rule | now |
+| --- | --- | --- |
+| One server under two addresses, asked every 31 and 32 s | UTC to ±2.7 ms, 997 ms out | no UTC |
+| Two sound servers, both asked every 32 s, in a new mine | founded on its calendars at 61 s | founded on the feeds at 49 s |
 
-An upgraded device that hears only older ones has nothing to go by, and believes two of them as it would any two.
+The gap is now rounded up to a power of two, so every request of the slower anchor has one of the quicker's beside it. Rounding down would ask more often than the server's owner allows. Each anchor tells its gap, and a pair is one family until it has been heard for one such gap, or two if they differ. That replaces the withheld first pulse, whose cost was a whole extra poll. A listener that has just started waits too, as it has not seen the two ask together.
+
+Comparing two fingerprints from different instants was thought through and dropped. One server cannot have been set between a fingerprint's date and its reading, so such a pair of readings proves two servers. But servers whose times differ by seconds never give that proof, and they are the ones that must be told apart.
 
 ## What nothing shows
 
@@ -52,4 +53,4 @@ Two receivers on one antenna; a server that calls itself `GPS` and has none; one
 
 ## Tests
 
-`NtpLineage.*`, `FeedFamilies.*`, and in `tests/bugs/time`: `own_chrony_and_its_follower_are_two_feeds.py`, `server_with_no_source_anchors_the_mine.py`, `half_upgraded_mine_obeys_one_server.py`.
+`NtpLineage.*`, `FeedFamilies.*`, and in `tests/bugs/time`: `own_chrony_and_its_follower_are_two_feeds.py`, `server_with_no_source_anchors_the_mine.py`, `one_server_is_asked_at_two_rates.py`, `seldom_asked_servers_found_the_mine.py`.

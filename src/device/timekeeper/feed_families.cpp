@@ -14,7 +14,8 @@ constexpr std::size_t kMostNamed = 32;
 
 void FeedFamilies::note(const Neighbour& anchor, Counter now) {
   Reader in(anchor.beacon.extra(BeaconExtra::feed_source));
-  FeedSource source{in.word<std::uint32_t>(), in.word<std::uint32_t>(), in.word<std::uint32_t>()};
+  const std::uint8_t poll_s = in.byte();
+  FeedSource source{in.word<std::uint32_t>(), in.word<std::uint32_t>(), in.word<std::uint32_t>(), {}, poll_s};
   for (std::uint32_t& alias : source.aliases) alias = in.word<std::uint32_t>();
   note(anchor.claim().device, source, now);
 }
@@ -26,6 +27,7 @@ std::optional<BeaconExtra> FeedFamilies::extra() const {
   names.insert(names.end(), own->source.aliases.begin(), own->source.aliases.end());
   while (names.back() == 0) names.pop_back();
   Writer out;
+  out.byte(own->source.poll_s);
   for (const std::uint32_t name : names) out.word(name);
   return BeaconExtra{BeaconExtra::feed_source, out.take()};
 }
@@ -58,20 +60,37 @@ void FeedFamilies::note(DeviceId anchor, const FeedSource& source, Counter now) 
   give_bits(now);
 }
 
+// Fingerprints compare only at the instants at which both anchors ask. The quicker one's is soon replaced,
+// and may have been missed.
+bool FeedFamilies::may_yet_meet(const Named& one, const Named& other, Counter now) const {
+  const auto [quicker, slower] = std::minmax(one.source.poll_s, other.source.poll_s);
+  const Nanos polls = quicker == slower ? 1 : 2;
+  return quicker > 0 && slower > 1 &&
+         std::abs(now - std::max(one.since, other.since)) < polls * slower * kSecond + meeting_;
+}
+
 // Each pair has a bit of its own, so a liar that names the sources of two sound feeds does not make them one.
 // Bits that run out are given again, which can only join more.
 void FeedFamilies::give_bits(Counter now) {
   unsigned given = 0;
   const auto next_bit = [&] { return kOwn << (1 + given++ % 31); };
   for (Named& each : named_) each.family = each.anchor == self_ ? kOwn : 0;
+  const auto join = [&](Named& one, Named& other) {
+    const std::uint32_t bit = one.anchor == self_ || other.anchor == self_ ? kOwn : next_bit();
+    one.family |= bit;
+    other.family |= bit;
+  };
   shared_ = false;
   for (const Met& met : met_) {
     Named& one = *std::ranges::find(named_, met.anchors.first, &Named::anchor);
     Named& other = *std::ranges::find(named_, met.anchors.second, &Named::anchor);
     shared_ = shared_ || std::abs(now - std::min(one.heard, other.heard)) < kOneFaultWindow;
-    const std::uint32_t bit = one.anchor == self_ || other.anchor == self_ ? kOwn : next_bit();
-    one.family |= bit;
-    other.family |= bit;
+    join(one, other);
+  }
+  for (Named& one : named_) {
+    for (Named& other : named_) {
+      if (one.anchor < other.anchor && may_yet_meet(one, other, now)) join(one, other);
+    }
   }
   for (Named& each : named_) {
     if (each.family == 0) each.family = next_bit();

@@ -47,6 +47,7 @@ class FeedFamilies {
     Counter at;
   };
 
+  [[nodiscard]] bool may_yet_meet(const Named& one, const Named& other, Counter now) const;
   void give_bits(Counter now);
 
   DeviceId self_;

@@ -60,6 +60,18 @@ TEST(FeedFamilies, AServerUnderTwoAddressesCountsOnceThoughOneAnchorHearsOfEachU
   EXPECT_TRUE(room.answer(4).true_interval) << "with a server of its own";
 }
 
+TEST(FeedFamilies, AServerUnderTwoAddressesCountsOnceBeforeItsAnchorsHaveAskedAtOneInstant) {
+  for (const bool is_one : {true, false}) {
+    TestRoom room(5, 2, 1);
+    room.nodes[0].feed_source = {.server = 1, .upstream = 100, .poll_s = 32};
+    room.nodes[1].feed_source = {.server = 2, .upstream = 101, .poll_s = 1};
+    expect_no_true_time(room, 32);
+    room.nodes[0].feed_source.upstream = is_one ? 101 : 102;
+    room.run(60 * kSecond);
+    EXPECT_EQ(room.answer(4).true_interval.has_value(), !is_one);
+  }
+}
+
 TEST(FeedFamilies, AServerOnAnAnchorsHostCountsOnceButHostsMayShareAnAddress) {
   TestRoom room(5, 2, 1);
   room.nodes[0].feed_source = {.server = 1, .aliases = {8, 9}};

@@ -15,6 +15,9 @@ struct FeedSource {
   /// Addresses that a server on the anchor's own host may have too. Hosts can share such an address, as that
   /// of a bridge for containers, so it counts only where another anchor asks or follows it.
   std::array<std::uint32_t, 4> aliases{};
+  /// If `upstream` is a fingerprint: it is taken whenever the server's time is a multiple of this power of
+  /// two.
+  std::uint8_t poll_s = 0;
 
   [[nodiscard]] constexpr bool has(std::uint32_t name) const {
     return name != 0 && (name == server || name == upstream || std::ranges::count(aliases, name) > 0);

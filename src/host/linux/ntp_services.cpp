@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "common/base/random.h"
+#include "common/base/rounding.h"
 #include "common/utc/utc.h"
 #include "host/ntp/exchange.h"
 #include "host/ntp/lineage.h"
@@ -19,7 +20,8 @@ namespace meshtime {
 namespace {
 
 constexpr int kSilentPolls = 5;
-constexpr Nanos kQuickPoll = kSecond;
+/// Servers that limit their clients' rate take a request sooner than this amiss.
+constexpr Nanos kLeastHeadway = 2 * kSecond;
 constexpr Nanos kInStep = 250 * kMillisecond;
 constexpr Nanos kSlowestPoll = 32 * kSecond;
 
@@ -138,15 +140,17 @@ void NtpAnchor::take(const Datagram& datagram) {
         "that has a receiver, or name the one behind this as `source` in [anchor]");
   }
   oscillator_.now();  // Throws if the host slept during the exchange.
-  if (ntp::fingerprint(*reply) && config_.poll > kQuickPoll) {
+  FeedSource source{server_name_, upstream_of(*reply), config_.source.empty() ? 0 : hash_of(config_.source),
+                    aliases_of(config_.server)};
+  if (ntp::fingerprint(*reply)) {
     // A fingerprint may last only a second, so anchors ask at the same instants, by their servers' own time.
-    const Nanos late = (sample.time.middle().ns - kSecond / 2 + kInStep) % config_.poll - kInStep;
-    in_step_ = in_step_ || late < kInStep;
-    next_poll_ = host_now() + (late < kInStep ? 1 : 2) * config_.poll - late;
-    if (!in_step_) return;
+    const std::uint64_t poll_s = std::bit_ceil(static_cast<std::uint64_t>(divide_up(config_.poll, kSecond)));
+    source.poll_s = static_cast<std::uint8_t>(std::min<std::uint64_t>(poll_s, kSlowestPoll / kSecond));
+    const Nanos poll = static_cast<Nanos>(poll_s) * kSecond;
+    const Nanos late = (sample.time.middle().ns - kSecond / 2 + kInStep) % poll - kInStep;
+    const bool is_too_soon = late >= kInStep && poll - late < kLeastHeadway;
+    if (poll_s > 1) next_poll_ = host_now() + (is_too_soon ? 2 : 1) * poll - late;
   }
-  const FeedSource source{server_name_, upstream_of(*reply),
-                          config_.source.empty() ? 0 : hash_of(config_.source), aliases_of(config_.server)};
   gate_.offer(*port_, {arrived, sample.time.middle(), sample.time.half_width(), source}, true);
 }
 

@@ -27,7 +27,6 @@ class NtpAnchor final : public Service {
   FeedGate gate_;
   std::uint32_t server_name_;
   Port* port_ = nullptr;
-  bool in_step_ = false;  ///< It has asked at an instant at which other anchors do.
   bool answering_ = false;
   std::optional<std::uint64_t> nonce_;  ///< Of the request that awaits its reply.
   int unanswered_ = 0;

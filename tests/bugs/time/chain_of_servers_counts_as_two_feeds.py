@@ -21,6 +21,8 @@ class Server(Ntpd):
         must("ip", "address", "add", self.address, "dev", "lo")
         super().__init__(stratum, lambda _: None, upstream)
         self.ahead_s = 5
+        # No anchor takes time from a follower unless its receiver is named.
+        self.settings = {"ntp": self.address, "error_us": 50} | ({"source": "north"} if stratum > 1 else {})
 
     def _run(self) -> None:
         self._socket.close()
@@ -35,7 +37,7 @@ def case(folder: Path) -> None:
     with contextlib.ExitStack() as servers:
         for number, server in enumerate((Server(1, 1, 0), Server(2, 2, 1), Server(3, 3, 1 if CONTROL else 2))):
             servers.enter_context(server)
-            mine.settings[number]["anchor"] = {"ntp": server.address, "error_us": 50}
+            mine.settings[number]["anchor"] = server.settings
         mine.settle()
         within(60, lambda: mine.client(4).now().anchored)
         answer = mine.client(4).now()

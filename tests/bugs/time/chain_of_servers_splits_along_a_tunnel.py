@@ -21,7 +21,7 @@ def case(folder: Path) -> None:
     with contextlib.ExitStack() as servers:
         for number, server in zip(anchors, (Server(1, 1, 0), Server(2, 2, 1), Server(3, 3, 2))):
             servers.enter_context(server)
-            mine.settings[number]["anchor"] = {"ntp": server.address, "error_us": 50}
+            mine.settings[number]["anchor"] = server.settings
         mine.settle()
         within(60, lambda: mine.client(SIZE - 1).now().anchored)
         answers = [mine.client(number).now() for number in range(SIZE)]

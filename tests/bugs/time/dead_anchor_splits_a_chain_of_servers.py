@@ -18,7 +18,7 @@ def case(folder: Path) -> None:
     with contextlib.ExitStack() as servers:
         for number, server in enumerate((Server(1, 1, 0), Server(2, 2, 1), Server(3, 3, 2))):
             servers.enter_context(server)
-            mine.settings[number]["anchor"] = {"ntp": server.address, "error_us": 50}
+            mine.settings[number]["anchor"] = server.settings
         mine.start(1, 3, 4, 5)  # If the second is heard last, the chain is split then too.
         mine.settle()
         mine.start(0, 2)

@@ -35,8 +35,7 @@ def case(folder: Path) -> None:
         for number, server in enumerate((*chain, Server(4, 1, 0), Server(5, 1, 0))):
             servers.enter_context(server)
             server.ahead_s = 0
-            mine.settings[number]["anchor"] = {"ntp": server.address, "error_us": 50,
-                                               "poll_s": 16 if number in (0, 2) and not FIRST else 1}
+            mine.settings[number]["anchor"] = server.settings | {"poll_s": 16 if number in (0, 2) and not FIRST else 1}
         mine.await_anchor()
         time.sleep(35)
         polls, lost, wrong = chain[0].polls, 0, 0

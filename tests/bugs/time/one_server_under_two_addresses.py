@@ -13,13 +13,13 @@ from rig.hosts import CONTROL, Site, true_ns
 ADDRESSES = ("192.0.2.1", "192.0.2.2")
 
 
-def case(folder: Path) -> None:
+def case(folder: Path, polls_s: tuple[int, int] = (16, 16)) -> None:
     add_addresses(*ADDRESSES)
     with_receiver(folder, "only", 1)
     time.sleep(20)
     mine = Site(folder, 5, reach=4, anchors=[0, 1])
     for number, server in enumerate(ADDRESSES):
-        mine.settings[number]["anchor"] = {"ntp": server, "error_us": 100, "poll_s": 1 if CONTROL else 16}
+        mine.settings[number]["anchor"] = {"ntp": server, "error_us": 100, "poll_s": 1 if CONTROL else polls_s[number]}
     mine.start(0)
     time.sleep(8)
     mine.start()
