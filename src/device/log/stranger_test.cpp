@@ -5,7 +5,7 @@
 #include "device/log/exchange/messages.h"
 #include "device/log/exchange/seal.h"
 #include "device/log/stamps/log_writer.h"
-#include "device/log/test_mesh.h"
+#include "device/log/test_collector.h"
 
 namespace meshtime {
 namespace {
@@ -216,6 +216,24 @@ TEST_F(LateHolder, IsFreedOnlyWhileTheGatewayThatHadTheStampIsHeard) {
 TEST_F(LateHolder, ErasesNoLastCopyOnTheWordOfACollectorThatHasLeft) {
   collect_without_it({});
   EXPECT_GT(copies_once_it_is_back(), 0) << "the last copy is erased";
+}
+
+TEST(SlowHolder, ThatCannotFollowALogsLinksInOneVisitIsFreedAtTheNext) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 150);
+  const LogId log = issued[0].receipts.at(0).log;
+  const Acknowledgement collected = collected_from(mesh, log, issued.size(), 3);
+  for (int visit = 0; visit < 2; ++visit) {
+    ASSERT_TRUE(mesh.nodes[0].log->acknowledge(collected, mesh.nodes[0].now()).value);
+    // Its disk answers three requests a second, and each link takes two.
+    for (int turn = 0; turn < 450; ++turn) {
+      mesh.nodes[1].stalled = true;
+      mesh.run(kSecond / 3);
+      mesh.nodes[1].stalled = false;
+      mesh.run(LogMesh::kSync / 40);
+    }
+    EXPECT_EQ(mesh.on_disk(1, issued), visit == 0 ? issued.size() : 0U);
+  }
 }
 
 TEST(OldWord, OfACollectorThatWaitedForItsHolderToRestartIsNotSealedAgain) {

@@ -90,17 +90,18 @@ void Pruner::follow_links(const Acknowledgement& acknowledgement, const RangeSet
     const LogId log = same.log;
     const bool is_linked = stored && stored->parcel.hash == hash;
     const Uptime until = following_.at(log);
-    if (is_linked && end - 1 > same.first && context_.now < until)
+    // What the links show stays true however long they take, so the next visit need not follow them again.
+    const RangeSet before = store_.state(log).stored & RangeSet(same.first, end - 1);
+    if (is_linked && !(before - store_.state(log).collected).empty())
       return follow_links(same, spared, end - 1, stored->entry.previous, std::move(done));
     following_.erase(log);
-    if (context_.now >= until) return done();
     if (stored && !is_linked && !store_.state(log).collected.contains(end - 1)) {
       store_.owe_archives(log, {end - 1, end});
       watch_.adopt(log);
     }
     const RangeSet linked(is_linked ? end - 1 : end, same.end);
     if (!linked.empty()) store_.note_collected(same, linked);
-    if (queue_.size() >= kMaxQueued) return done();
+    if (queue_.size() >= kMaxQueued || context_.now >= until) return done();
     const LogState& state = store_.state(log);
     add({log, (state.collected & RangeSet(same.first, same.end)) - spared - state.awaited - state.uncollected,
          until, std::move(done)});
