@@ -8,6 +8,8 @@
 
 **Fix.** The first idea was to ask that the roster *name* the pinned key as its signer. But the old key can name any public key, by a spare of its own, in a mine whose spare is unguarded. So the pinned key must have signed an update, which covers all the history before it. A later successor does no harm.
 
-A unit that is given no `--signer` knows nothing that tells the two histories apart. `recover` and `roster show` print the key to give.
+A unit that is given no `--signer` knows nothing that tells the two histories apart (H1201), but its neighbours do. In a mine whose key has been replaced, each answers a knock with a signed mark of that update. The unit refuses a roster that lacks the update, once more of that roster's own devices than may lie have told of it. Unsigned, one liar could keep every newcomer out. The first try named the new key instead, which fails just after `recover`, when that key has signed nothing yet.
 
-**Test.** `fleet/replaced_authority_key_takes_a_newcomer.py` and `Spare.ASuccessorHasSignedOnlyWhatBearsItsSignature`.
+The unit does not wait for such words, as a sleeper can take minutes to hear a knock. So a thief who answers first, or out of the mine's earshot, still takes it, and only `--signer` prevents that. `recover` and `roster show` print the key to give.
+
+**Test.** `fleet/replaced_authority_key_takes_a_newcomer.py`, `fleet/old_key_takes_a_plain_newcomer.py` and `Spare.ASuccessorHasSignedOnlyWhatBearsItsSignature`.

@@ -81,12 +81,22 @@ void Door::answer_strangers() {
     if (says == Word::Says::key_ended && is_live(roster, roster.holder(knock.key).value_or(0), knock.key))
       continue;
     if (says == Word::Says::passed_on) keys.push_back(knock.key);
-    replies_.push_back({{tag_of(knock.key), says}, knock.channel});
+    replies_.push_back({Word{tag_of(knock.key), says}, knock.channel});
+    if (says != Word::Says::other_mine) tell_of_succession(knock);
   }
   if (keys.empty() || owner_.pass_on(keys)) return;
   for (Reply& reply : replies_) {
-    if (reply.word.says == Word::Says::passed_on) reply.word.says = Word::Says::no_gateway;
+    if (auto* word = std::get_if<Word>(&reply.says); word != nullptr && word->says == Word::Says::passed_on)
+      word->says = Word::Says::no_gateway;
   }
+}
+
+void Door::tell_of_succession(const Knock& knock) {
+  const Roster& roster = *identity_.roster;
+  if (roster.signer() == roster.authority()) return;
+  Succession succession{identity_.device, successions_in(roster).back()};
+  succession.signature = roster.scheme().sign(identity_.key, signed_bytes(succession, knock.key));
+  replies_.push_back({succession, knock.channel});
 }
 
 void Door::invite(const Knock& knock) {
@@ -137,8 +147,9 @@ void Door::on_timer(std::vector<OutgoingFrame>& frames) {
   rests_until_ = owner_.borrow_radio(length, channel);
   if (rests_until_ > now) return;
   rests_until_ = now + kShareOfTime * length;
+  const auto encoded = [](const auto& says) { return encode(says); };
   for (Bytes& bytes : serves ? next_train(*guest, static_cast<std::size_t>(count))
-                             : std::vector<Bytes>{encode(replies_.back().word)}) {
+                             : std::vector<Bytes>{std::visit(encoded, replies_.back().says)}) {
     frames.push_back({.bytes = std::move(bytes),
                       .kind = MessageKind::uplink,
                       .channel = channel,

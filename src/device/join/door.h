@@ -38,13 +38,14 @@ class Door {
     int silences = 0;
   };
   struct Reply {
-    Word word;
+    std::variant<Word, Succession> says;
     std::uint8_t channel = 0;
   };
 
   void on_knock(const Knock& knock);
   void on_want(const Want& want, ByteView body);
   void answer_strangers();
+  void tell_of_succession(const Knock& knock);
   void invite(const Knock& knock);
   std::vector<Bytes> next_train(Guest& guest, std::size_t most) const;
   [[nodiscard]] const Ratings& ratings() const { return identity_.roster->rules().ratings; }

@@ -6,7 +6,7 @@
 namespace meshtime::join {
 namespace {
 
-enum class Kind : std::uint8_t { knock, word, offer, want, piece };
+enum class Kind : std::uint8_t { knock, word, offer, want, piece, succession };
 using Code = std::uint32_t;
 constexpr std::size_t kMaxBytes = roster_format::kMaxFileBytes;
 constexpr std::size_t kMaxPieceBytes = 65'000;
@@ -50,6 +50,8 @@ Frame decode(ByteView body) {
   if (kind == Kind::want) frame = Want{name, number(kMaxBytes), number(kMaxBytes), in.word<std::uint16_t>()};
   if (kind == Kind::piece)
     frame = Piece{name, number(kMaxBytes), number(kMaxBytes), in.raw(in.rest().size() - sizeof(Code))};
+  if (kind == Kind::succession)
+    frame = Succession{name, in.array<sizeof(Succession::Mark)>(), in.array<sizeof(Signature)>()};
   return in.ok() ? frame : Frame{};
 }
 
@@ -69,6 +71,31 @@ Bytes encode(const Knock& knock) {
 Bytes encode(const Word& word) {
   Writer out = begin(Kind::word, word.newcomer);
   out.byte(static_cast<std::uint8_t>(word.says));
+  return out.take();
+}
+
+std::vector<Succession::Mark> successions_in(const Roster& roster) {
+  std::vector<Succession::Mark> marks;
+  for (std::uint32_t version = roster_format::kFirstVersion + 1; version <= roster.version(); ++version) {
+    const ByteView section = roster.section(version);
+    if (Reader in(section); roster_format::read_update(in).value.change == roster_format::Change::successor)
+      marks.push_back(Reader(sha256(section)).array<sizeof(Succession::Mark)>());
+  }
+  return marks;
+}
+
+Bytes signed_bytes(const Succession& succession, const PublicKey& newcomer) {
+  Writer out;
+  out.raw(bytes_of("meshtime succession"));
+  out.raw(succession.update);
+  out.raw(newcomer);
+  return out.take();
+}
+
+Bytes encode(const Succession& succession) {
+  Writer out = begin(Kind::succession, succession.witness);
+  out.raw(succession.update);
+  out.raw(succession.signature);
   return out.take();
 }
 

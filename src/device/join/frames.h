@@ -6,7 +6,7 @@
 
 #include <variant>
 
-#include "common/crypto/crypto.h"
+#include "device/roster/roster.h"
 
 namespace meshtime::join {
 
@@ -31,6 +31,19 @@ struct Word {
   std::uint32_t newcomer = 0;
   Says says = Says::passed_on;
 };
+
+/// A device's word that the authority's key has been replaced.
+struct Succession {
+  using Mark = std::array<std::uint8_t, 8>;
+
+  std::uint32_t witness = 0;
+  Mark update{};  ///< Of the last that has done so.
+  Signature signature{};
+};
+/// Of each update that has, in order.
+std::vector<Succession::Mark> successions_in(const Roster& roster);
+/// What its signature covers.
+Bytes signed_bytes(const Succession& succession, const PublicKey& newcomer);
 
 struct Offer {
   std::uint32_t ticket = 0;  ///< Names the transfer.
@@ -57,7 +70,7 @@ struct Piece {
 };
 
 /// Views point into the frame. It is empty for what is malformed, or of a kind that is unknown.
-using Frame = std::variant<std::monostate, Knock, Word, Offer, Want, Piece>;
+using Frame = std::variant<std::monostate, Knock, Word, Offer, Want, Piece, Succession>;
 
 /// These take what `knock_body` gives.
 Frame decode(ByteView body);
@@ -65,6 +78,7 @@ bool is_authentic(ByteView body, const SharedKey& key, const Scheme& scheme);
 
 Bytes encode(const Knock& knock);
 Bytes encode(const Word& word);
+Bytes encode(const Succession& succession);
 Bytes encode(const Offer& offer);
 Bytes encode(const Want& want, const SharedKey& key, const Scheme& scheme);
 Bytes encode(const Piece& piece, const SharedKey& key, const Scheme& scheme);

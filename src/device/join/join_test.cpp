@@ -78,6 +78,23 @@ TEST_F(Doorstep, OnlyTheHolderOfAKeyIsSentTheRoster) {
   EXPECT_EQ(pieces, 0U);
 }
 
+TEST_F(Doorstep, ARosterIsRefusedOnceTwoOfItsDevicesHaveToldOfASuccessionThatItLacks) {
+  const KeyPair key = test_key(1);
+  const auto joins = [&](std::initializer_list<std::pair<DeviceId, DeviceId>> witnesses_and_keys) {
+    Newcomer newcomer = arrive(key);
+    for (const auto& [witness, signer] : witnesses_and_keys) {
+      Succession said{witness, {1, 2, 3}};
+      said.signature = ed25519().sign(test_key(signer), signed_bytes(said, key.public_key));
+      EXPECT_LE(encode(said).size(), kMinFrameBytes);
+      newcomer.on_frame(encode(said), now);
+    }
+    run(newcomer, 150 * kSecond);
+    return newcomer.roster() != nullptr;
+  };
+  EXPECT_FALSE(joins({{2, 2}, {3, 3}}));
+  EXPECT_TRUE(joins({{2, 2}, {3, 2}, {5'000, 5'000}})) << "one liar keeps it out";
+}
+
 TEST_F(Doorstep, AFloodIsRationedAndDoesNotHoldUpAnAdmittedKey) {
   floods = true;
   Newcomer admitted = arrive(test_key(1));

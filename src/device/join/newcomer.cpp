@@ -1,5 +1,7 @@
 #include "device/join/newcomer.h"
 
+#include <set>
+
 #include "device/mac/frames.h"
 #include "device/roster/signed_roster.h"
 
@@ -19,6 +21,7 @@ constexpr Nanos kLongestStall = 12 * kSecond;
 // A sponsor must on the whole send a piece in so many slots. A sound one with four guests takes 20.
 constexpr Nanos kSlotsForAPiece = 60;
 constexpr std::size_t kMaxShunned = 8;
+constexpr std::size_t kMaxSuccessions = 16;
 
 Nanos time_for_all_to_hear(const MineRules& radio, const Pace& pace) {
   return radio.ratings.bit_rate == 0 ? kAllHearOnANetwork : kRoundsForAllToHear * pace.period;
@@ -81,6 +84,7 @@ void Newcomer::on_frame(ByteView frame, Counter now) {
     word_ = word->says;
     word_until_ = at + kWordLasts + time_for_all_to_hear(setup_.radio, pace_);
   }
+  if (const auto* succession = std::get_if<Succession>(&decoded)) on_succession(*succession);
   if (const auto* offer = std::get_if<Offer>(&decoded); offer != nullptr && offer->newcomer == self)
     on_offer(*offer);
   if (const auto* piece = std::get_if<Piece>(&decoded); piece != nullptr && fetch_ &&
@@ -135,11 +139,33 @@ void Newcomer::want(const Fetch& fetch, std::uint32_t train) {
                             .not_after = clock_.counter_at(clock_.now() + pace_.lateness)});
 }
 
+// It may be for another newcomer, so it does not replace its witness's last.
+void Newcomer::on_succession(const Succession& succession) {
+  if (std::ranges::count(successions_, succession.signature, &Succession::signature) > 0) return;
+  if (successions_.size() < kMaxSuccessions) return successions_.push_back(succession);
+  successions_[random_.next() % kMaxSuccessions] = succession;
+}
+
+// The replaced key can have ended the witnesses' keys in its own history, so those count too.
+bool Newcomer::is_disowned(const Roster& roster) const {
+  const std::vector<Succession::Mark> known = successions_in(roster);
+  std::set<DeviceId> witnesses;
+  for (const Succession& said : successions_) {
+    const auto has_signed_it = [&](const KeyTerm& term) {
+      return setup_.scheme->verify(term.key, signed_bytes(said, setup_.key.public_key), said.signature);
+    };
+    if (said.witness < roster.size() && std::ranges::count(known, said.update) == 0 &&
+        std::ranges::any_of(roster.keys(said.witness), has_signed_it))
+      witnesses.insert(said.witness);
+  }
+  return std::ssize(witnesses) > roster.rules().tolerated_faults;
+}
+
 void Newcomer::finish(const Fetch& fetch) {
   const auto [roster, problem] = read_roster(setup_.spool->view(), setup_.spool, *setup_.scheme);
   const PublicKey& key = setup_.key.public_key;
   if (!problem && roster->authority() == setup_.authority && roster->version() > 0 &&
-      (!setup_.signer || has_signed(*roster, *setup_.signer)) &&
+      (setup_.signer ? has_signed(*roster, *setup_.signer) : !is_disowned(*roster)) &&
       is_live(*roster, roster->holder(key).value_or(kMaxDevices), key)) {
     roster_ = roster;
   } else {

@@ -42,7 +42,7 @@ class Newcomer {
     const Scheme* scheme = &ed25519();
     std::shared_ptr<Spool> spool = std::make_shared<Spool>();
     /// A successor of the authority. A roster that it has never signed is then the work of a key that it
-    /// replaced.
+    /// replaced. Without it, the newcomer goes by what its neighbours say.
     std::optional<PublicKey> signer;
   };
   /// As in `DeviceOutput`.
@@ -77,6 +77,9 @@ class Newcomer {
   void on_offer(const Offer& offer);
   void on_piece(Fetch& fetch, const Piece& piece);
   void want(const Fetch& fetch, std::uint32_t train);
+  void on_succession(const Succession& succession);
+  /// More devices than may lie have told of a succession that it lacks.
+  [[nodiscard]] bool is_disowned(const Roster& roster) const;
   void finish(const Fetch& fetch);
   void shun(const PublicKey& sponsor);
 
@@ -94,6 +97,7 @@ class Newcomer {
   Uptime word_until_;
   std::optional<Fetch> fetch_;
   std::vector<PublicKey> shunned_;
+  std::vector<Succession> successions_;  ///< Nothing can check them before a roster has come.
   int false_rosters_ = 0;
   RosterPtr roster_;
 };
