@@ -23,11 +23,13 @@ A liar that also speaks for a neighbour looks just like a fall between two gatew
 | Anybody, at random | Too slow: at eight a round, eleven hours for 8,000 devices |
 | Nobody, with reports that every gateway can check | A signature or a hash chain in each report, which costs air |
 
-Where all of a device's neighbours report to the liar, nothing is contested. Its row then names the gateway whose word it is.
+That found only the first device of a dead stretch, as no living one misses the others (O1202). So the doubt now spreads from a disputed device to those of the same gateway that lie beside it, that anybody has lost, or that nobody hears. They are asked in turn. Distrusting the whole gateway would be simpler, but one device that is carried off would then blank a sound district.
+
+Where all the neighbours of a whole stretch report to the liar, nothing is contested. Each row then names the gateway whose word it is.
 
 ## Test
 
-`guards/lying_gateway_shows_the_dead_as_well.py`, `guards/lying_gateway_says_that_it_hears_the_dead.py` and `RollCallTest.OnlyItsOwnAnswerTells...`.
+`guards/lying_gateway_shows_the_dead_as_well.py`, `guards/lying_gateway_says_that_it_hears_the_dead.py`, `guards/lying_gateway_shows_a_dead_stretch.py` and `RollCallTest.*`.
 
 ## Cost
 

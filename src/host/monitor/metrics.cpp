@@ -255,8 +255,8 @@ void add_mine_metrics(std::vector<Metric>& metrics, const MineView& mine) {
   list.single("mine_archived_entries_total", mine.archived,
               "Entries of stamps that this gateway has archived.");
   list.family("mine_finding", "kind", "1 while `meshtime mine` has a finding of this kind.");
-  for (const char* kind :
-       {"no_spare_voter", "no_feed", "archive_failing", "cut_off", "late", "unseen", "forked_roster"})
+  for (const char* kind : {"no_spare_voter", "no_feed", "archive_failing", "cut_off", "late", "unseen",
+                           "forked_roster", "old_survey"})
     list.sample(kind, mine.has(kind));
   list.family("mine_devices", "status", "Devices, by status.");
   for (const std::string_view status :

@@ -61,6 +61,7 @@ class Judge {
     mine_.archiving = report_.archiving;
     mine_.archived = report_.archived;
     judge_roster();
+    judge_survey();
     judge_time();
     judge_gateways();
     judge_silence();
@@ -225,6 +226,35 @@ class Judge {
         reporting([&](const Health& health) { return health.hears_fork || !is_known(health); });
     mine_.roster_in_doubt =
         std::ssize(telling) > mine_.tolerated_faults || std::ranges::count(hearing, gateway_) > 0;
+  }
+
+  /// A link at the edge of range passes over up to three surveyed ones. A device that has none is only new.
+  [[nodiscard]] bool is_off_the_survey(DeviceId one, DeviceId other) const {
+    const std::vector<DeviceId> first = roster_.links(one);
+    if (first.empty() || std::ranges::count(first, other) > 0) return false;
+    const std::vector<DeviceId> last = roster_.links(other);
+    return !last.empty() && std::ranges::none_of(first, [&](DeviceId step) {
+      const std::vector<DeviceId> next = roster_.links(step);
+      return std::ranges::count(last, step) > 0 || std::ranges::find_first_of(next, last) != next.end();
+    });
+  }
+
+  // Either end of a link may lie, so both must name it.
+  void judge_survey() {
+    std::set<DeviceId> astray;
+    for (const auto& [device, view] : views_) {
+      for (const DeviceId other :
+           view.health() != nullptr ? view.heard->neighbours : std::vector<DeviceId>()) {
+        const auto end = views_.find(other);
+        if (device < other && end != views_.end() && end->second.health() != nullptr &&
+            std::ranges::count(end->second.heard->neighbours, device) > 0 && is_off_the_survey(device, other))
+          astray.insert({device, other});
+      }
+    }
+    if (astray.empty()) return;
+    find_for_mine("old_survey", {astray.begin(), astray.end()},
+                  "these devices hear each other by a way that the survey lacks",
+                  "run `meshtime roster survey`; until then, stamps near them are slower to get clear");
   }
 
   /// The devices whose fresh report meets the test.

@@ -513,6 +513,15 @@ TEST_F(MineViewTest, TwoVotersAreHealthyOnlyIfNoOtherDeviceCouldHaveASeat) {
   EXPECT_TRUE(view().healthy);
 }
 
+TEST_F(MineViewTest, ItAsksForASurveyOnceBothEndsOfANewWayTellOfIt) {
+  update(authority.survey(*roster, {{0, {1}}, {1, {0, 2}}, {2, {1, 3}}, {3, {2, 4}}, {4, {3}}}));
+  report.devices[0].neighbours = {1, 3, 4};
+  report.devices[3].neighbours = {0};
+  EXPECT_FALSE(view().has("old_survey"));
+  report.devices[4].neighbours = {0};
+  EXPECT_TRUE(view().has("old_survey"));
+}
+
 TEST_F(MineViewTest, ItTellsOfTheLastVoterAndOfALostFeed) {
   report.devices[0].health.no_spare_voter = true;
   EXPECT_TRUE(view().healthy);

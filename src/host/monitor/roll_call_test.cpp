@@ -178,5 +178,31 @@ TEST_F(RollCallTest, OnlyItsOwnAnswerTellsADeviceBeyondAFallFromADeadOneThatAGat
   EXPECT_THAT(ever_disputed_in(60 * kSecond), testing::IsEmpty());
 }
 
+TEST_F(RollCallTest, AGatewayThatSpeaksForOneDeadDeviceIsNotBelievedOfThoseBehindIt) {
+  report.gateways_in_touch = {kLast};
+  for (HeardDevice& heard : report.devices) heard.gateway = heard.device < 60 ? 0 : kLast;
+  for (const DeviceId device : {58U, 59U}) report.devices[device].health.lost = {60};
+  dead = {60, 61, 62, 63};
+  for (HeardDevice& heard : report.devices) {
+    std::erase_if(heard.neighbours, [&](DeviceId one) { return one > 60 && dead.contains(one); });
+  }
+  std::uint64_t nonce = 0;
+  SpotChecks checks([&] { return ++nonce; });
+  const auto ask = [&](std::span<const Errand> errands) {
+    Gathered gathered{.hop_time = hop_time};
+    for (const Errand& errand : errands) {
+      if (const Bytes answers = answers_to(errand); !answers.empty())
+        gathered.answers.push_back({errand.nonce, answers});
+    }
+    return gathered;
+  };
+  for (now = 0; now < 180 * kSecond; now += 250 * kMillisecond) {
+    if (checks.should_look(now)) checks.look(report, roster, 0, now);
+    checks.run(ask, now);
+  }
+  checks.set_aside_hearsay(report);
+  EXPECT_THAT(disputed_reports(report, *roster, 0), testing::ElementsAre(60, 61, 62, 63));
+}
+
 }  // namespace
 }  // namespace meshtime::monitor

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <unordered_map>
 
 namespace meshtime::monitor {
 namespace {
@@ -149,6 +150,68 @@ struct Plea {
   [[nodiscard]] bool is_forgotten() const { return forgetful > mindful && !is_kept && !is_afar; }
 };
 
+/// For each device, the gateways that were told of it, once for each neighbour.
+struct Hearsay {
+  using Told = std::unordered_map<DeviceId, std::vector<DeviceId>>;
+
+  Told lost;
+  Told heard;
+
+  explicit Hearsay(const MineReport& report) {
+    for (const HeardDevice& one : report.devices) {
+      if (one.age > kSilentAfter) continue;
+      for (const DeviceId device : std::set(one.health.lost.begin(), one.health.lost.end()))
+        lost[device].push_back(one.gateway);
+      for (const DeviceId device : one.neighbours) {
+        if (hears(one, device)) heard[device].push_back(one.gateway);
+      }
+    }
+  }
+
+  /// One that has been moved is soon named by its new neighbours.
+  [[nodiscard]] bool is_unheard(const HeardDevice& one) const {
+    return one.running_for >= kNeighboursNamed && !heard.contains(one.device);
+  }
+};
+
+/// How often gateways other than its own were.
+std::ptrdiff_t told_others(const Hearsay::Told& told, const HeardDevice& of) {
+  const auto found = told.find(of.device);
+  return found == told.end() ? 0 : std::ssize(found->second) - std::ranges::count(found->second, of.gateway);
+}
+
+/// The unplaced are those that nobody hears or has lost. They may lie anywhere.
+std::vector<const HeardDevice*> contest(const MineReport& report, const Roster& roster, DeviceId gateway,
+                                        const Hearsay& said, bool with_the_unplaced) {
+  // Each rests on one other gateway's word alone.
+  std::vector<const HeardDevice*> contested;
+  std::vector<const HeardDevice*> unconfirmed;
+  for (const HeardDevice& heard : report.devices) {
+    if (heard.age > kSilentAfter || heard.gateway == gateway || heard.gateway == heard.device ||
+        roster.entry(heard.device).value_or(RosterEntry{}).vehicle || told_others(said.heard, heard) > 0)
+      continue;
+    const bool is_denied = told_others(said.lost, heard) > std::max<int>(roster.rules().tolerated_faults, 1);
+    (is_denied ? contested : unconfirmed).push_back(&heard);
+  }
+  // A gateway that speaks for one dead device may speak for those behind it, whom no living one could miss.
+  for (std::size_t i = 0; i < contested.size(); ++i) {  // NOLINT(modernize-loop-convert): it grows.
+    const HeardDevice& dead = *contested[i];
+    if (!said.is_unheard(dead)) continue;
+    const std::vector<DeviceId> links = roster.links(dead.device);
+    const auto is_apart = [&](const HeardDevice* other) {
+      const bool is_beside = std::ranges::count(links, other->device) > 0 ||
+                             std::ranges::count(dead.neighbours, other->device) > 0;
+      return other->gateway != dead.gateway ||
+             !(is_beside || (with_the_unplaced && said.is_unheard(*other)) ||
+               told_others(said.lost, *other) > 0);
+    };
+    const auto behind = std::ranges::stable_partition(unconfirmed, is_apart);
+    contested.insert(contested.end(), behind.begin(), behind.end());
+    unconfirmed.erase(behind.begin(), behind.end());
+  }
+  return contested;
+}
+
 }  // namespace
 
 std::vector<Silence> explain_silence(const MineReport& report, const Roster& roster,
@@ -195,41 +258,14 @@ std::vector<Silence> explain_silence(const MineReport& report, const Roster& ros
 
 std::vector<const HeardDevice*> contested_reports(const MineReport& report, const Roster& roster,
                                                   DeviceId gateway) {
-  // The gateways that were told so, once for each neighbour.
-  std::map<DeviceId, std::vector<DeviceId>> told_of_loss;
-  std::map<DeviceId, std::vector<DeviceId>> told_it_is_heard;
-  for (const HeardDevice& heard : report.devices) {
-    if (heard.age > kSilentAfter) continue;
-    for (const DeviceId device : std::set(heard.health.lost.begin(), heard.health.lost.end()))
-      told_of_loss[device].push_back(heard.gateway);
-  }
-  for (const HeardDevice& heard : report.devices) {
-    for (const DeviceId device : heard.neighbours) {
-      if (told_of_loss.contains(device) && hears(heard, device))
-        told_it_is_heard[device].push_back(heard.gateway);
-    }
-  }
-  std::vector<const HeardDevice*> contested;
-  for (const HeardDevice& heard : report.devices) {
-    if (!told_of_loss.contains(heard.device) || heard.age > kSilentAfter || heard.gateway == gateway ||
-        heard.gateway == heard.device || roster.entry(heard.device).value_or(RosterEntry{}).vehicle)
-      continue;
-    const auto is_another = [&](DeviceId told) { return told != heard.gateway; };
-    if (std::ranges::none_of(told_it_is_heard[heard.device], is_another) &&
-        std::ranges::count_if(told_of_loss[heard.device], is_another) >
-            std::max<int>(roster.rules().tolerated_faults, 1))
-      contested.push_back(&heard);
-  }
-  return contested;
+  return contest(report, roster, gateway, Hearsay(report), true);
 }
 
 std::set<DeviceId> disputed_reports(const MineReport& report, const Roster& roster, DeviceId gateway) {
+  const Hearsay said(report);
   std::set<DeviceId> disputed;
-  for (const HeardDevice* heard : contested_reports(report, roster, gateway)) {
-    // One that has been moved is soon named by its new neighbours.
-    if (heard->running_for >= kNeighboursNamed &&
-        std::ranges::none_of(report.devices, [&](const auto& other) { return hears(other, heard->device); }))
-      disputed.insert(heard->device);
+  for (const HeardDevice* heard : contest(report, roster, gateway, said, false)) {
+    if (said.is_unheard(*heard)) disputed.insert(heard->device);
   }
   return disputed;
 }

@@ -35,9 +35,11 @@ std::vector<Silence> explain_silence(const MineReport& report, const Roster& ros
 
 /// Reports that another gateway than this passes on, though more neighbours than may lie have told yet others
 /// that they have lost the device, and none that it is heard. A fall between two gateways looks just so.
+/// Once nobody is said to hear such a device, those behind it that report to the same gateway count too.
 std::vector<const HeardDevice*> contested_reports(const MineReport& report, const Roster& roster,
                                                   DeviceId gateway);
-/// The devices of those that no neighbour at all is said to hear.
+/// The devices of those that no neighbour at all is said to hear, if somebody has lost them or they lie
+/// beside one of these.
 std::set<DeviceId> disputed_reports(const MineReport& report, const Roster& roster, DeviceId gateway);
 
 }  // namespace meshtime::monitor

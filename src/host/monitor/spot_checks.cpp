@@ -8,9 +8,12 @@ namespace meshtime::monitor {
 
 void SpotChecks::look(const MineReport& report, RosterPtr roster, DeviceId gateway, Nanos now) {
   look_at_ = now + kLookEvery;
+  self_ = gateway;
+  MineReport doubted = report;
+  set_aside_hearsay(doubted);
   std::map<DeviceId, Checked> earlier = std::exchange(contested_, {});
   std::vector<DeviceId> due;
-  for (const HeardDevice* heard : contested_reports(report, *roster, gateway)) {
+  for (const HeardDevice* heard : contested_reports(doubted, *roster, gateway)) {
     Checked& checked = contested_[heard->device] = earlier[heard->device];
     checked.gateway = heard->gateway;
     if (now >= checked.due_at) due.push_back(heard->device);
@@ -42,6 +45,15 @@ void SpotChecks::set_aside_hearsay(MineReport& report) const {
       return found != contested_.end() && found->second.failed_calls == kCallsToFail &&
              found->second.gateway == heard.gateway;
     });
+  }
+  const auto own = std::ranges::find(report.devices, self_, &HeardDevice::device);
+  for (const auto& [device, checked] : contested_) {
+    const auto has_lost_it = [&, one = device](const HeardDevice& heard) {
+      return heard.gateway != contested_.at(one).gateway && std::ranges::count(heard.health.lost, one) > 0;
+    };
+    if (own != report.devices.end() && checked.failed_calls == kCallsToFail &&
+        std::ranges::none_of(report.devices, has_lost_it))
+      own->health.lost.push_back(device);
   }
 }
 

@@ -25,6 +25,7 @@ class SpotChecks {
   /// Goes on with it. `ask` begins errands, and returns what has come of earlier ones.
   void run(const std::function<Gathered(std::span<const Errand>)>& ask, Nanos now);
   /// Strikes out a gateway's word that neighbours hear a device which reports to it, and does not answer.
+  /// If no neighbour has lost it, this gateway now has.
   void set_aside_hearsay(MineReport& report) const;
 
  private:
@@ -36,6 +37,7 @@ class SpotChecks {
 
   std::function<std::uint64_t()> nonces_;
   std::map<DeviceId, Checked> contested_;
+  DeviceId self_ = 0;
   RosterPtr roster_;  ///< Of the call.
   std::optional<RollCall> call_;
   Nanos look_at_ = INT64_MIN;
