@@ -42,20 +42,45 @@ std::vector<Arrived> stamps_of(const Entry& entry, Verifier& verifier, const Ros
 
 bool is_sound(const Arrived& stamp) { return stamp.signature && !stamp.signature->disowned; }
 
+/// The entries of each damaged file whose arrivals can still be read.
+using Readable = std::map<const archive::Segment*, archive::Places>;
+
+Readable readable_before(const archive::Snapshot& files, std::uint64_t count) {
+  Readable all;
+  for (const auto& segment : files.segments) {
+    if (segment->name().end >= count || !segment->health().damaged) continue;
+    archive::Places& places = all[segment.get()];
+    if (segment->is_retired()) continue;
+    for (auto some = segment->arrivals_after(segment->name().first); !some.empty();
+         some = segment->arrivals_after(some.back().cursor.count)) {
+      for (const archive::Arrival& each : some) {
+        if (const auto seq = each.place(); seq && each.is_entry()) places[each.log()].add({*seq, *seq + 1});
+      }
+    }
+  }
+  return all;
+}
+
 /// An entry may arrive again, once its segment is retired or has lost it. It counts in the first file that
 /// has it.
 class FirstFiles {
  public:
   /// For the arrivals of the file that has `count`.
-  FirstFiles(const archive::Snapshot& files, std::uint64_t count, DeviceId device) {
+  FirstFiles(const archive::Snapshot& files, const Readable& readable, std::uint64_t count, DeviceId device) {
     for (const auto& segment : files.segments) {
-      if (segment->name().first >= count || segment->health().damaged) continue;
+      const auto damaged = readable.find(segment.get());
+      if (segment->name().first >= count) continue;
       const bool is_own = segment->name().end >= count;
-      if (is_own && (segment->is_retired() || segment->cover().mendings == 0)) continue;
+      if (is_own && (segment->is_retired() || (segment->cover().mendings == 0 && !segment->health().damaged)))
+        continue;
       archive::Places& places = !is_own ? earlier_ : mended_ ? *mended_ : mended_.emplace();
       for (const auto listing = segment->listing(device); const archive::Run& run : *listing) {
-        for (const RangeSet::Range range : run.held.ranges())
-          places[archive::log_in(run.first_key)].add(range);
+        const LogId log = archive::log_in(run.first_key);
+        // A damaged file has given only those of which it has both the row and the arrival.
+        const RangeSet given = damaged == readable.end()       ? run.held
+                               : damaged->second.contains(log) ? run.held & damaged->second.at(log)
+                                                               : RangeSet();
+        for (const RangeSet::Range range : given.ranges()) places[log].add(range);
       }
     }
   }
@@ -100,13 +125,17 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
   }
   const std::vector shares(by_device.begin(), by_device.end());
   std::vector<std::vector<Arrived>> entries(arrivals.size());
+  const Readable readable =
+      shares.empty() ? Readable() : readable_before(*archive.snapshot(), arrivals[0].cursor.count);
   std::atomic<std::uint64_t> unreadable = 0;
   run_jobs(threads, shares.size(), [&](std::size_t job) {
     archive::Volume volume = archive.volume(shares[job].first);
     Verifier verifier(archive.roster());
-    FirstFiles files(*archive.snapshot(), arrivals[0].cursor.count, shares[job].first);
-    for (const std::size_t each : shares[job].second) {
-      const auto entry = volume.entry_of(arrivals[each]);
+    std::map<std::size_t, std::optional<Entry>> read;
+    for (const std::size_t each : shares[job].second) read.emplace(each, volume.entry_of(arrivals[each]));
+    // Only now is any damage to them known.
+    FirstFiles files(*archive.snapshot(), readable, arrivals[0].cursor.count, shares[job].first);
+    for (const auto& [each, entry] : read) {
       if (entry && wanted == Entries::with_keys && keyed_stamps(*entry).empty()) continue;
       if (entry && files.counts_elsewhere(*entry) && arrivals[each].key == entry_key(entry->log, entry->seq))
         continue;
