@@ -64,17 +64,6 @@ def has_a_second_archive(seen: Seen, stock: Stock) -> bool:
     return sum(name.startswith("gateway") for name in stock.archives) > 1 and not seen.plan.relief
 
 
-def is_in_two_that_share_a_folder(seen: Seen, event: Event, issue: Issue, stock: Stock) -> bool:
-    """The lab's gateways share one folder, and each vouches for it. Fixed devices make a lost copy again even so.
-    A vehicle cannot ask the holders that it has left, and need not once two gateways have its stamp."""
-    lost = {device for device in seen.lost_with(issue.id, 0, stock.at) if issue.id not in stock.disks.get(device, ())}
-    return (seen.plan.sleeping and not seen.plan.relief and len(seen.plan.gateways) > 1
-            and any(issue.id in ids for ids in stock.archives.values())
-            and any(seen.plan.steps(place, holder) > seen.plan.reach
-                    for holder in lost & seen.signers.get(issue.id, set())
-                    for place in seen.places_of(event.device, issue.at, stock.at)))
-
-
 def copies(seen: Seen) -> Iterator[Breach]:
     """Copies on devices may be erased only once the collector or two archives have the record. A liar may keep none."""
     calm_from = seen.calm_from()
@@ -94,7 +83,7 @@ def copies(seen: Seen) -> Iterator[Breach]:
             if len(disks.union(liars, seen.lost_with(issue.id, 0, stock.at))) < issue.copies:
                 yield Breach(4, "false_count", about)
             elif is_due:
-                if len(disks) + is_in_two_that_share_a_folder(seen, event, issue, stock) < 3:
+                if len(disks) < 3:
                     is_slowed = (len(disks) + any(issue.id in ids for ids in stock.archives.values()) == 3
                                  and set(seen.lost_with(issue.id, 0, stock.at)) - {SURFACE, *disks}
                                  and is_beside_one(seen, event.device, calm_from, stock.at))

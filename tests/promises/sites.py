@@ -175,10 +175,8 @@ class Sleepers(Site):
         self.speed = speed
         self.roster = self._mine / "roster"
         self.devices = [self._mine / "devices" / str(device) for device in plan.devices]
-        self.archives = dict.fromkeys(plan.gateways, self._mine / "surface-archive")
+        self.archives = {gateway: self._mine / "surface-archive" / str(gateway) for gateway in plan.gateways}
         self.collector = self._mine / "collector.key"
-        if plan.relief:
-            self.archives = {gateway: shared / str(gateway) for gateway, shared in self.archives.items()}
 
     def _place(self, device: int) -> str:
         main = self._plan.main
@@ -195,7 +193,7 @@ class Sleepers(Site):
             tables.append(f'[anchor]\nwhere = "portal"\ndevices = {len(plan.anchors)}')
         if plan.gateways:
             tables.append(f"[gateways]\nwhere = {json.dumps([self._place(at) for at in plan.gateways])}\n"
-                          f"mirrored = {json.dumps(plan.relief)}")
+                          "mirrored = true")  # So that each has an archive of its own.
         for fault in plan.faults:
             doings = {"cut": f'"cut"\nwhere = "{self._place(fault.devices[0])}"',
                       "unheard": f'"link"\nloss = 1\ndevices = {list(fault.devices)}',
@@ -213,7 +211,7 @@ class Sleepers(Site):
     def running(self) -> Iterator[None]:
         words = [BUILD / "bin/meshtime-lab", "up", self._scenario(), "--dir", self._mine, "--speed", self.speed]
         words += ["--port", PAGE_PORT]
-        if self._plan.relief:
+        if self._plan.gateways:
             (self._folder / "hosts").write_text("127.0.0.2\n")
             words += ["--hosts", self._folder / "hosts", "--host", 0]
         with subprocess.Popen([*map(str, words), "--quiet"], stdout=subprocess.DEVNULL) as lab:

@@ -222,6 +222,8 @@ class Planted(unittest.TestCase):
         self.seen.plan.sleeping, self.seen.plan.gateways = True, [0]
         self.expect("not_made_up")
         self.seen.plan.gateways = [0, 5]
+        self.expect("not_made_up")
+        stock.archives["gateway1"] = {"a", "b"}
         self.expect()
 
     def test_relief_that_loses_a_record(self) -> None:
