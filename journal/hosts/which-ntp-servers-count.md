@@ -47,6 +47,18 @@ The gap is now rounded up to a power of two, so every request of the slower anch
 
 Comparing two fingerprints from different instants was thought through and dropped. One server cannot have been set between a fingerprint's date and its reading, so such a pair of readings proves two servers. But servers whose times differ by seconds never give that proof, and they are the ones that must be told apart.
 
+## Devices of 0.5
+
+They take two anchors with one server for two, and pass that time on to upgraded ones.
+
+| option | result |
+| --- | --- |
+| The second anchor of a pair keeps quiet | Not built: a liar that names a sound anchor's server would silence it |
+| Every beacon says that its sender has the rule | Not built: bytes in all beacons, and no UTC through older devices in every upgrade |
+| **Only a mine that has such a pair says so**, with a count of hops by which it dies out | Chosen. There, all neighbours that do not say it count as one with every named feed |
+
+An upgraded device that hears only older ones has nothing to go by, and believes two of them as it would any two. The rule went once 0.7 no longer heard those devices.
+
 ## What nothing shows
 
 Two receivers on one antenna; a server that calls itself `GPS` and has none; one server under two addresses that dates its last update afresh in each reply; and false names in the settings. Each reads exactly as two sound servers.

@@ -83,9 +83,8 @@ void Journal::sign_head(SignedHead::Occasion occasion) {
 
 bool Journal::follow_last_stamp() {
   const LogState& stamps = store_.state({context_.self(), context_.boot()});
-  if (std::exchange(stamped_, stamps.end) != stamps.end) {
+  if (std::exchange(stamped_, stamps.end) != stamps.end)
     quiet_at_ = context_.now + (context_.on_battery() ? kQuietOnBattery : kQuietOnMains);
-  }
   if (!quiet_at_.due(context_.now) || !stamps.archived().contains(stamps.end - 1) || closed_ || !writable())
     return false;
   quiet_at_.clear();
