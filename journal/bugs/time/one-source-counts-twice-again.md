@@ -14,4 +14,4 @@ Still open, as T560: devices of 0.5 count a shared server twice, and upgraded ne
 
 Bounds on true time lose one hop's tip beside NTP anchors. A lying anchor that names two sound ones' servers makes all three count once, until it is flagged. That can unanchor a mine, but makes no answer wrong.
 
-Open: `time/half_upgraded_mine_obeys_one_server.py` (T560).
+T560 concerned only neighbours of 0.5, which are no longer heard.

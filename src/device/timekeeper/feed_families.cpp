@@ -97,28 +97,13 @@ void FeedFamilies::give_bits(Counter now) {
   }
 }
 
-void FeedFamilies::review(const Neighbourhood& neighbourhood, Counter now) {
-  hops_to_shared_ = shared_ ? std::optional<std::uint8_t>(0) : std::nullopt;
-  for (const auto& neighbour : neighbourhood.all()) {
-    const ByteView said = neighbour->beacon.extra(BeaconExtra::shared_feed);
-    if (!said.empty() && said[0] < hops_to_shared_.value_or(UINT8_MAX) && neighbourhood.live(*neighbour, now))
-      hops_to_shared_ = said[0] + 1;
-  }
-}
-
-std::optional<BeaconExtra> FeedFamilies::warning() const {
-  if (!hops_to_shared_) return std::nullopt;
-  return BeaconExtra{BeaconExtra::shared_feed, {*hops_to_shared_}};
-}
-
 std::uint32_t FeedFamilies::family(DeviceId anchor) const {
   const auto found = std::ranges::find(named_, anchor, &Named::anchor);
   return found != named_.end() ? found->family : 0;
 }
 
 std::uint32_t FeedFamilies::family(const Neighbour& neighbour) const {
-  if (!neighbour.beacon.extra(BeaconExtra::feed_source).empty()) return family(neighbour.claim().device);
-  return hops_to_shared_ && neighbour.beacon.extra(BeaconExtra::shared_feed).empty() ? ~0U : 0;
+  return neighbour.beacon.extra(BeaconExtra::feed_source).empty() ? 0 : family(neighbour.claim().device);
 }
 
 bool FeedFamilies::is_new(DeviceId anchor, Counter now) const {

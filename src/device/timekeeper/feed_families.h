@@ -21,10 +21,6 @@ class FeedFamilies {
   void note(const Neighbour& anchor, Counter now);
   /// What this device's says.
   [[nodiscard]] std::optional<BeaconExtra> extra() const;
-  /// Call each round. Devices of 0.5 take two feeds of one family for two, and pass that time on. So wherever
-  /// a mine has such a pair, those that know better say so, and the word of any other is of every family.
-  void review(const Neighbourhood& neighbourhood, Counter now);
-  [[nodiscard]] std::optional<BeaconExtra> warning() const;
   /// A bit for each family that the anchor's feed is in. 0 if it names no source.
   [[nodiscard]] std::uint32_t family(DeviceId anchor) const;
   /// The same, by what the neighbour says now.
@@ -55,7 +51,6 @@ class FeedFamilies {
   std::vector<Named> named_;
   std::vector<Met> met_;
   bool shared_ = false;
-  std::optional<std::uint8_t> hops_to_shared_;
 };
 
 }  // namespace meshtime

@@ -9,12 +9,19 @@ namespace meshtime::monitor {
 void SpotChecks::look(const MineReport& report, RosterPtr roster, DeviceId gateway, Nanos now) {
   look_at_ = now + kLookEvery;
   self_ = gateway;
+  // Those behind a device are asked from its first silence, which counts against them too.
   MineReport doubted = report;
-  set_aside_hearsay(doubted);
+  set_aside_hearsay(doubted, 1);
   std::map<DeviceId, Checked> earlier = std::exchange(contested_, {});
   std::vector<DeviceId> due;
   for (const HeardDevice* heard : contested_reports(doubted, *roster, gateway)) {
-    Checked& checked = contested_[heard->device] = earlier[heard->device];
+    const auto has_failed = [&](const auto& one) {
+      return one.second.gateway == heard->gateway && one.second.failed_calls > 0;
+    };
+    Checked& checked = contested_[heard->device] =
+        earlier.contains(heard->device)
+            ? earlier.at(heard->device)
+            : Checked{.failed_calls = std::ranges::any_of(earlier, has_failed) ? 1 : 0};
     checked.gateway = heard->gateway;
     if (now >= checked.due_at) due.push_back(heard->device);
   }
@@ -38,11 +45,11 @@ void SpotChecks::run(const std::function<Gathered(std::span<const Errand>)>& ask
   call_.reset();
 }
 
-void SpotChecks::set_aside_hearsay(MineReport& report) const {
+void SpotChecks::set_aside_hearsay(MineReport& report, int failed_calls) const {
   for (HeardDevice& heard : report.devices) {
     std::erase_if(heard.neighbours, [&](DeviceId device) {
       const auto found = contested_.find(device);
-      return found != contested_.end() && found->second.failed_calls == kCallsToFail &&
+      return found != contested_.end() && found->second.failed_calls >= failed_calls &&
              found->second.gateway == heard.gateway;
     });
   }
@@ -51,7 +58,7 @@ void SpotChecks::set_aside_hearsay(MineReport& report) const {
     const auto has_lost_it = [&, one = device](const HeardDevice& heard) {
       return heard.gateway != contested_.at(one).gateway && std::ranges::count(heard.health.lost, one) > 0;
     };
-    if (own != report.devices.end() && checked.failed_calls == kCallsToFail &&
+    if (own != report.devices.end() && checked.failed_calls >= failed_calls &&
         std::ranges::none_of(report.devices, has_lost_it))
       own->health.lost.push_back(device);
   }

@@ -26,7 +26,7 @@ class SpotChecks {
   void run(const std::function<Gathered(std::span<const Errand>)>& ask, Nanos now);
   /// Strikes out a gateway's word that neighbours hear a device which reports to it, and does not answer.
   /// If no neighbour has lost it, this gateway now has.
-  void set_aside_hearsay(MineReport& report) const;
+  void set_aside_hearsay(MineReport& report, int failed_calls = kCallsToFail) const;
 
  private:
   struct Checked {
