@@ -196,7 +196,7 @@ std::vector<const HeardDevice*> contest(const MineReport& report, const Roster& 
   // A gateway that speaks for one dead device may speak for those behind it, whom no living one could miss.
   for (std::size_t i = 0; i < contested.size(); ++i) {  // NOLINT(modernize-loop-convert): it grows.
     const HeardDevice& dead = *contested[i];
-    if (!said.is_unheard(dead)) continue;
+    if (said.heard.contains(dead.device)) continue;
     const std::vector<DeviceId> links = roster.links(dead.device);
     const auto is_apart = [&](const HeardDevice* other) {
       const bool is_beside = std::ranges::count(links, other->device) > 0 ||
