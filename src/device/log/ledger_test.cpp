@@ -171,6 +171,20 @@ TEST(Space, AVehiclesIndexDoesNotGrowWithItsJourneys) {
   EXPECT_LT(row_after_journeys(30), early + 2 * 30 * 3);
 }
 
+TEST(NearDebt, OfAParkedVehicleIsMadeUpThoughItsHolderWasCutOffAsItWasWiped) {
+  LogMesh mesh(6, 1, {0, 1}, kMaxDevices, {5});
+  mesh.run(kClearWithin);
+  const StampResult issued = mesh.await(mesh.stamp(5));
+  mesh.run(2 * kClearWithin);
+  const DeviceId holder = issued.receipts.at(0).holder;
+  mesh.wipe(holder);
+  mesh.nodes[holder].cut_off = true;
+  mesh.run(80 * kSecond);
+  mesh.nodes[holder].cut_off = false;
+  mesh.run(5 * kClearWithin);
+  EXPECT_GE(mesh.disks_with(issued), 3);
+}
+
 TEST(Space, AHolderThatIsFullStillTakesAnAlarm) {
   LogMesh mesh(3);
   mesh.nodes[1].limits.bytes_per_issuer = 400'000;

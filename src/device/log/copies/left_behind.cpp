@@ -8,6 +8,8 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxMet = 256;
+/// A vehicle that has stayed where it was has by then given a silent holder up, and copied its entries again.
+constexpr Nanos kMayBeBackWithin = 150 * kSecond;
 
 }  // namespace
 
@@ -18,14 +20,17 @@ void LeftBehind::run() {
   std::size_t fixed = 0;
   for (const RadioPeer& peer : context_.peers()) {
     fixed += peer.vehicle ? 0 : 1;
+    heard_[peer.device] = context_.now;
     const auto holds = [&](const auto& log) { return log.second.copy_at(peer.device, Copy::Kind::near); };
     if (met_.size() < kMaxMet && std::ranges::any_of(store_.own_logs(), holds)) met_.insert(peer.device);
   }
   if (context_.now >= trim_at_) {
     trim_at_ = context_.now + kClearWithin;
+    std::erase_if(heard_, [&](const auto& one) { return context_.now - one.second > kMayBeBackWithin; });
+    const auto is_left = [&](DeviceId holder) { return !heard_.contains(holder); };
     // Each visit adds a range for each holder, and the whole list is written with each entry.
     for (const auto& [log, state] : store_.own_logs())
-      store_.forget_holders(log, safely_archived(state.copies, context_.now - kClearWithin));
+      store_.forget_holders(log, safely_archived(state.copies, context_.now - kClearWithin), is_left);
   }
   if (context_.now < review_at_ || fixed < kWantedReceipts) return;
   review();

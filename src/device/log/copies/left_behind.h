@@ -24,7 +24,8 @@ class LeftBehind {
 
   Context& context_;
   LogStore& store_;
-  std::set<DeviceId> met_;  ///< The holders that have been in reach since the last review.
+  std::map<DeviceId, Uptime> heard_;  ///< The devices that may yet be back, and when each was last in reach.
+  std::set<DeviceId> met_;            ///< The holders that have been in reach since the last review.
   Uptime look_at_;
   Uptime review_at_;
   Uptime trim_at_;

@@ -683,10 +683,10 @@ void LogStore::doubt_copies(const LogId& log, const RangeSet& places) {
   events_.on_copy_lost();
 }
 
-void LogStore::forget_holders(const LogId& log, const RangeSet& places) {
+void LogStore::forget_holders(const LogId& log, const RangeSet& places,
+                              const std::function<bool(DeviceId)>& is_left) {
   const auto has_some = [&](const Copy& copy) {
-    return copy.kind == Copy::Kind::near && context_.peer(copy.device) == nullptr &&
-           !(copy.held & places).empty();
+    return copy.kind == Copy::Kind::near && is_left(copy.device) && !(copy.held & places).empty();
   };
   if (std::ranges::none_of(state(log).copies, has_some)) return;
   update(log, [&](LogState& changed) {

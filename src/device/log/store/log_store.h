@@ -116,7 +116,7 @@ class LogStore {
   /// These are owed all their copies in the mine again.
   void doubt_copies(const LogId& log, const RangeSet& places);
   /// A vehicle forgets which of the holders that it has left have these. They still count as copied.
-  void forget_holders(const LogId& log, const RangeSet& places);
+  void forget_holders(const LogId& log, const RangeSet& places, const std::function<bool(DeviceId)>& is_left);
   /// These are owed to an archive again, whatever it says that it has.
   void owe_archives(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places, bool are_far = true);
