@@ -155,7 +155,8 @@ struct MineSettings {
   double range_m = 125;
   DeviceNumber vehicles = 0;
   double vehicle_speed_m_s = 5;
-  Nanos start_within = 0;  ///< Devices are switched on in random order over this long.
+  std::vector<std::uint32_t> vehicle_roads;  ///< The tunnels that they drive to, in order. Empty for all.
+  Nanos start_within = 0;                    ///< Devices are switched on in random order over this long.
 };
 
 struct OscillatorSettings {
@@ -269,6 +270,9 @@ Scenario load_scenario(const std::filesystem::path& file, const std::vector<std:
 /// The same from memory, with the layout CSV given as text.
 Scenario parse_scenario(std::string_view toml, std::string_view layout_csv,
                         const std::vector<std::string>& overrides = {});
+
+/// The scenario with the `[[event]]` tables of a further file too, and that file's name. Throws BadInput.
+Scenario with_events(Scenario scenario, const std::filesystem::path& file);
 
 /// One further event for a running mine, from the keys of an `[[event]]` table. Throws BadInput.
 Event parse_event(std::string_view toml, const Scenario& scenario);
