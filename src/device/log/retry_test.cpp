@@ -386,8 +386,8 @@ TEST(RetryKey, WaitsForTheOneNeighbourThatHasNotToldAnEmptyDiskWhatItHolds) {
 TEST(RetryKey, WaitsForHoldersThatAnEmptyDiskIsSlowToMeet) {
   for (const DeviceId met_at_once : {0U, 1U}) {
     LogMesh mesh(7, 1, {}, 3);
-    std::vector<RosterEntry> entries;
-    for (DeviceId device = 0; device < 7; ++device) entries.push_back({test_key(device).public_key});
+    std::vector<RosterEntry> entries(7);
+    for (DeviceId device = 0; device < 7; ++device) entries[device].key = test_key(device).public_key;
     MineRules rules;
     rules.ratings.channels = 16;
     mesh.install(open_roster(build_roster(test_key(~0U), rules, entries)));
