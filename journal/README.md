@@ -97,6 +97,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Relays that never make each other wait](records/relays-that-never-wait.md) | A full relay now turns a request back, where it used to refuse its neighbour's frames. That ended a deadlock at falls, and took a buried gateway's late stamps from 822, 743 and 32 to 94, 24 and 24. | Stands. |
 | [Sealed requests](records/sealed-requests.md) | A request carries a 10-byte MAC from end to end, so no stranger can make one in a device's name. | Stands. |
 | [Stamping through each interface](records/stamping-through-each-interface.md) | The command is ten times slower than the libraries on a batch, as it syncs each file. Overlapping those gained 15%. | Stands. |
+| [The floor of a stamp's bytes](records/the-floor-of-a-stamps-bytes.md) | A stamp's bytes on the air cannot be halved while its record comes back byte for byte: three quarters of them are signatures and digests. One range-coded stream took a third off the rest, which is 10 to 17% of the whole. A gateway now checks one signature for a run. | Stands. |
 | [The poles of a mine](records/the-poles-of-a-mine.md) | The issuer picks two holders a fall apart from the survey, which took a short loop from up to 243 late stamps to none. | Partly replaced: [one map](records/one-map-of-the-tunnels.md) now chooses every far holder. |
 | [Trails across a power cut](records/trails-across-a-power-cut.md) | Trails are saved unsigned every 20 s, and the next start signs them. | Stands. |
 | [Trusting the issuer less](records/trusting-the-issuer-less.md) | A receipt states its holder's own bounds and the reading's age, which limits how far an issuer can move a stamp. | Stands. |
@@ -113,6 +114,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | --- | --- | --- |
 | [A copy is given up only to storage that is other, lasting and meant](archive/giving-up-a-copy.md) | Each archive and shelf has an identity inside it, and whoever gives copies up remembers those that it has given to. With the file system's own answers, that replaces the notes of mount points. Nine kinds of wrong storage are now refused by all four jobs that give copies up. The price is one command, `segments confirm`, after a move to another disk. | Stands. |
 | [A full disk is freed from files that are already there](archive/full-disks.md) | Retiring now writes into spare files whose blocks were set aside, and a store on btrfs is rewritten in place. Full ext4, XFS and btrfs disks can then be freed, by root or by the service's user. Version 0.6 failed on all three. | Stands. |
+| [A head after the last stamp](archive/a-head-after-the-last-stamp.md) | A gateway's archive now tells a quiet device from a buried one within 22 s on mains power, and about 70 s on batteries, where it took 8 to 30 minutes. The quiet device signs a head, and sends it. On batteries that costs 2 to 3% more bytes on the air. | Stands. |
 | [A question costs what its answer holds](archive/catalogue.md) | An index in the user's cache took a timeline of ten seconds from 166 s of processor to 2. | Stands. |
 | [A revocation has a date on each clock](archive/a-revocation-has-a-date-on-each-clock.md) | A revocation was dated on three clocks, and a record held only against its own. | Replaced by [covers](archive/revocation-by-covers.md). |
 | [All that a bundle shows is under its root](archive/all-under-the-root.md) | Findings are leaves under the seal's root, and both verifiers derive every other byte of a bundle. | Stands. |

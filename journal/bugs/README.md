@@ -270,6 +270,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A log that was half restored was called clear](records/half-restored-log-is-called-clear.md)
 - [A lost end was mended into silence](records/lost-end-was-mended-into-silence.md)
 - [A mirror took back all that it had retired](records/mirror-took-back-what-was-retired.md)
+- [A parked vehicle forgot a holder that was only cut off](records/vehicle-forgot-a-holder-that-was-only-cut-off.md)
 - [A paused holder erased the last copy](records/paused-holder-erases-the-last-copy.md)
 - [A record and a receipt were served from a commit that was not saved](records/unsaved-commit-is-served.md)
 - [A request could be played again after its receiver restarted](records/request-played-again.md)
@@ -445,6 +446,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [The news of a cross-cut was never told](records/opening-was-never-told.md)
 - [The shelf of a lost archive could not be brought back](records/shelf-of-a-lost-archive.md)
 - [Two alarms took turns with no rest, and a device hung](records/two-alarms-take-turns-for-ever.md)
+- [Two far holders made a pair, though they never held the stamp together](records/two-far-holders-that-never-held-it-together.md)
 - [Two full gateways held an alarm up](records/full-gateways-hold-up-an-alarm.md)
 - [U26: Invariants that neighbours could break](records/u26-invariants-that-neighbours-decide.md)
 - [V394: A retry was stamped again while its log was coming back](records/v394-retry-outruns-its-log.md)
@@ -529,6 +531,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [S465: Feeds that fail before the power leave seconds](service/s465-feeds-fail-first.md)
 - [S469: Two reboots on late links leave seconds](service/s469-late-links-leave-seconds.md)
 - [S940: An impostor widens vehicles](service/s940-an-impostor-widens-vehicles.md)
+- [S1001: A holder with a long log was never freed](service/s1001-slow-holder.md)
 - [Sleepers that restart beside a fall miss its heal](service/restarted-sleepers-miss-a-heal.md)
 - [The fix of S63 lost records in tunnels](service/s63-tunnels-gave-way-too.md)
 - [Two members failed in a hand-over (S981, open)](service/members-fail-in-a-hand-over.md)
@@ -788,6 +791,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V502: Two archives together still lacked records](verdicts/v502-two-archives-together.md)
 - [V601: A bundle between a retired try and its retry fails](verdicts/v601-bundle-between-two-tries.md)
 - [V702: An index of 0.5 hid a retry's first try](verdicts/v702-old-index-of-tries.md)
+- [V1301: Retries were stamped again beside their holders](verdicts/v1301-retries-beside-their-holders.md)
 - [`--around` a retry missed its event](verdicts/around-a-retry-misses-the-event.md)
 - [`--around` missed what followed a new era](verdicts/around-a-stamp-misses-the-next-era.md)
 - [`--within-m` and `--place` dropped sensors that were there](verdicts/nearby-sensor-is-left-out.md)
