@@ -10,20 +10,9 @@ namespace {
 using Topic = net::Packet::Topic;
 
 constexpr std::size_t kMaxRivals = 8;
-constexpr std::size_t kMaxSealing = 256;
 constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
 
 }  // namespace
-
-bool RequestReader::is_old_neighbour(const net::Packet& packet, bool proven) {
-  const RadioPeer* peer = packet.behind.size() == 1 ? context_.peer(packet.behind[0]) : nullptr;
-  if (peer == nullptr || packet.heading.rule != net::Heading::Rule::along) return false;
-  if (net::contains(sealing_, peer->boot)) return false;
-  if (!proven) return true;
-  if (sealing_.size() == kMaxSealing) sealing_.erase(sealing_.begin());
-  sealing_.push_back(peer->boot);
-  return false;
-}
 
 std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& packet, std::uint64_t base,
                                                          Uptime woke) {
@@ -47,10 +36,8 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   }
   // What its sender said before is no longer true, even if it has yet to arrive.
   if (proven && request->owed_again) seals_.begin_epoch();
-  const bool is_old = is_old_neighbour(packet, proven);
   if (!proven) {
-    // Otherwise it would stamp its retries again after a lost disk.
-    if (!is_old || !request->log || request->log->device != sender) request->span.end = request->span.first;
+    request->span.end = request->span.first;
     request->compared = {};
     request->acknowledgement.clear();
     request->clear_before = 0;
@@ -61,29 +48,30 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   Thread fresh;
   Thread& thread = continued ? threads_[sender] : fresh;
   if (request->log) thread.turn_to(*request->log);
-  auto entries =
-      request->log || thread.last ? read_entries(request->entries, thread, context_) : std::nullopt;
+  const bool for_an_archive = proven && packet.heading.rule == net::Heading::Rule::inward;
+  auto entries = request->log || thread.has_begun()
+                     ? read_entries(request->entries, thread, context_,
+                                    for_an_archive ? Checks::last_of_a_run : Checks::each)
+                     : std::nullopt;
   if (!entries) {
     forwarder_.send(packet.reply(Topic::answer, start_reply(Reply::lacks).take()));
     return std::nullopt;
   }
   const Seq from = entries->empty() ? request->span.first : entries->front().parcel.seq;
-  return Opened{std::move(*request),
-                Challenge::of(sender, thread.log, packet.body, context_.scheme()),
-                std::move(*entries),
-                from,
-                thread.chain && thread.chain->is_shared ? thread.chain->end : Digest{},
-                proven ? sender : kUnproven};
+  return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
+                std::move(*entries), from,
+                thread.chain.shared, proven ? sender : kUnproven};
 }
 
 void RequestReader::chain(Receipt& receipt, const Entry& entry) {
   Thread& thread = threads_[entry.log.device];
   // The key that signs a run must be live in the roster of each of its entries.
   const std::uint32_t version = context_.roster().version();
-  if (thread.chain && thread.log == entry.log && thread.chain->roster_version == version &&
-      entry.terms.roster_version == version)
-    receipt.before = thread.chain->end;
-  thread.note(receipt, entry);
+  if (thread.log != entry.log) return;
+  if (thread.chain.roster_version != version || entry.terms.roster_version != version) thread.chain = {};
+  receipt.before = thread.chain.latest;
+  thread.chain.latest = chain_end(receipt);
+  thread.chain.roster_version = entry.terms.roster_version;
 }
 
 int Holder::rivals() const {
