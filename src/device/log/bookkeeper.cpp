@@ -21,8 +21,8 @@ void Bookkeeper::on_loaded() {
   issuer.on_loaded();
   store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
   near.wake();
-  mover.wake();
-  mover.on_roster();
+  sender.wake();
+  sender.on_roster();
   archive_watch.on_roster();
 }
 
@@ -39,7 +39,7 @@ void Bookkeeper::on_disk(DiskResult& result) {
 
 void Bookkeeper::on_entry(const LogId& log) {
   ledger.note_entries(log);
-  mover.wake(log);
+  sender.wake(log);
   if (log.boot == context.boot()) return;
   near.wake();
   archive_watch.on_restored(log);
@@ -52,22 +52,22 @@ void Bookkeeper::on_damage(const LogId& log) {
 
 void Bookkeeper::inherit(const LogId& log) {
   archive_watch.adopt(log);
-  mover.wake(log);
+  sender.wake(log);
 }
 
 void Bookkeeper::on_copy_lost() {
   near.wake();
-  mover.wake();
+  sender.wake();
 }
 
 void Bookkeeper::on_round(const net::Advert& advert, Nanos date) {
   archives.on_round();
   archive_watch.on_round(advert, date);
-  mover.wake();
+  sender.wake();
   watch.on_round(advert);
 }
 
-void Bookkeeper::on_opening() { mover.on_opening(); }
+void Bookkeeper::on_opening() { sender.on_opening(); }
 
 void Bookkeeper::on_shrunk(DeviceId neighbour) {
   watch.on_shrunk(neighbour);
@@ -92,8 +92,8 @@ void Bookkeeper::run_copies() {
   clearance.run();
   archive_watch.run();
   ledger.run();
-  if (network.forwarder.take_convoy()) mover.on_convoy();
-  mover.run();
+  if (network.forwarder.take_convoy()) sender.on_convoy();
+  sender.run();
   keys.run();
   scrubber.run();
   overdue.run();
@@ -104,7 +104,7 @@ void Bookkeeper::run_copies() {
 
 Deadline Bookkeeper::next_timer() const {
   return std::min({replicator.next_timer(), near.next_timer(), restorer.next_timer(), watch.next_timer(),
-                   archive_watch.next_timer(), mover.next_timer(), clearance.next_timer(),
+                   archive_watch.next_timer(), sender.next_timer(), clearance.next_timer(),
                    scrubber.next_timer(), issuer.next_timer(), finder.next_timer(), keys.next_timer(),
                    journal.next_timer(), store.next_timer()});
 }

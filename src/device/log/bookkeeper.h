@@ -2,7 +2,7 @@
 //
 //   `issuer` signs it into an entry, which `store` syncs;
 //   `near` has two neighbours' `holder`s sign for that, and the client is answered;
-//   `mover` sends it on, through `archives` or to a far holder, as copies/debts.cpp says;
+//   `sender` sends it on, through `archives` or to a far holder, as copies/debts.cpp says;
 //   `watch` and `archive_watch` ask again who has it;
 //   `ledger` dates their answers, and says from them whether it is exposed, and what it is owed;
 //   `pruner` erases it, once archives prove that they have it.
@@ -12,9 +12,9 @@
 
 #include "device/log/copies/clearance.h"
 #include "device/log/copies/left_behind.h"
-#include "device/log/copies/mover.h"
 #include "device/log/copies/overdue_copies.h"
 #include "device/log/copies/relapses.h"
+#include "device/log/copies/sender.h"
 #include "device/log/exchange/scrubber.h"
 #include "device/log/stamps/journal.h"
 #include "device/log/stamps/stamp_issuer.h"
@@ -47,7 +47,8 @@ class Bookkeeper {
                 topology,
                 {.on_issuer_absent = [this](const LogId& log) { archive_watch.adopt(log); },
                  .on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
-  ArchiveWatch archive_watch{context, store, archives, ledger, [this](const LogId& log) { mover.wake(log); }};
+  ArchiveWatch archive_watch{context, store, archives, ledger,
+                             [this](const LogId& log) { sender.wake(log); }};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   CatchUp catch_up{context, store, restorer, network.surroundings};
   KeyBook keys{context, store};
@@ -67,11 +68,11 @@ class Bookkeeper {
   HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
                     ledger,  archive_watch};
   Relapses relapses{context, store, replicator, ledger};
-  Mover mover{context,       store,
-              replicator,    network.surroundings,
-              topology,      archives,
-              archive_watch, watch,
-              ledger,        [this] {
+  Sender sender{context,       store,
+                replicator,    network.surroundings,
+                topology,      archives,
+                archive_watch, watch,
+                ledger,        [this] {
         return issuer.sign_checkpoint(); }};
   Clearance clearance{context, ledger, watch, archive_watch};
   Scrubber scrubber{context, store, restorer};

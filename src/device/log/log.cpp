@@ -103,7 +103,7 @@ struct Log::Parts {
                     .health = [this] { return health(reporter); },
                     .date = [this] { return date(); },
                     .checkup = [this](bool in_detail) { return checkup(in_detail); },
-                    .on_lifeline = [this] { books.mover.on_lifeline(); }}};
+                    .on_lifeline = [this] { books.sender.on_lifeline(); }}};
   Bookkeeper books;
   GatewayDesk desk{context, network, books.replicator, output.archive};
   HealthReporter reporter{context.boot(), [this](DeviceId device) { return context.is_vehicle(device); }};
@@ -137,7 +137,7 @@ void Log::finish() {
   for (StampResult& result : std::exchange(context.results, {})) {
     if (const auto id = parse_stamp_id(result.id); id && id->log.device == context.self()) {
       result.clear = parts.books.ledger.is_clear({id->log, id->seq});
-      result.delivered = parts.books.mover.is_delivered(id->log, id->seq);
+      result.delivered = parts.books.sender.is_delivered(id->log, id->seq);
     }
     output_.stamps.push_back(std::move(result));
   }
@@ -185,7 +185,7 @@ void Log::set_credentials(RosterPtr roster, const KeyPair& key, Uptime now) {
   parts_->desk.follow_roster();
   parts_->books.store.drop_unqualified();
   parts_->books.archive_watch.on_roster();
-  parts_->books.mover.on_roster();
+  parts_->books.sender.on_roster();
   next_timer_ = now;
 }
 
@@ -320,7 +320,7 @@ LogReport Log::report(Uptime now) const {
       .restoring = parts.books.restorer.busy() || (!head_confirmed() && now.ns < HolderWatch::kLongestWait),
       .disk_error = std::string(trouble.empty() ? parts.books.store.read_trouble() : trouble),
       .own_bytes = parts.books.store.own_bytes(),
-      .short_of_far_copy = parts.books.mover.owed_afar(),
+      .short_of_far_copy = parts.books.sender.owed_afar(),
       .issued_short = parts.books.issuer.issued_short(),
       .in_doubt = parts.books.issuer.in_doubt(),
       .full_neighbours = parts.books.near.full_neighbours(),

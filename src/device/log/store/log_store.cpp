@@ -618,7 +618,7 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     if (copy.kind == Copy::Kind::near)
       changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
-    // `Mover` holds alarms a little longer, as both gateways may be behind one cut.
+    // `Sender` holds alarms a little longer, as both gateways may be behind one cut.
     if (!context_.has_many_gateways())
       changed.urgent = changed.urgent - held_twice(changed.copies, Copy::Kind::archive);
   });

@@ -1,6 +1,7 @@
 // Pays the debts that no client waits for: far copies and uploads, in the order of the rules.
 #pragma once
 
+#include "device/log/copies/alarm_turns.h"
 #include "device/log/copies/archive_watch.h"
 #include "device/log/copies/debts.h"
 #include "device/log/copies/far_holders.h"
@@ -9,11 +10,11 @@ namespace meshtime {
 
 /// It sends only what the forwarder allows, so past the air's capacity a backlog waits on disks, not in
 /// queues.
-class Mover {
+class Sender {
  public:
-  Mover(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
-        Topology& topology, Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch,
-        const Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
+  Sender(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
+         Topology& topology, Archives& archives, ArchiveWatch& archive_watch, HolderWatch& holder_watch,
+         const Ledger& ledger, std::function<Checkpoint()> sign_checkpoint)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -51,24 +52,9 @@ class Mover {
     Seq open_before = 0;
     Uptime shut_until;
   };
-  /// Alarms wait for no failure, and rest after none. Those that were `sent` go again, by the next way.
-  struct Alarms {
-    RangeSet sent;
-    RangeSet elsewhere;  ///< These went to another, and `sent_to` had them before. Nobody has answered since.
-    Deadline again_at;
-    unsigned turn = 0;
-    DeviceId sent_to = 0;
-    net::Path failed;           ///< The gateways that have let a turn pass, the latest last.
-    RangeSet shown;             ///< `sent_to` has had these, though its archive has failed.
-    std::uint16_t edition = 0;  ///< Its own at that time. On a full disk, a restart loses them.
-
-    void review(const LogState& state, Uptime now);
-  };
   struct Gates {
     std::array<Gate, kCopyRuleCount> by_rule;
-    Alarms alarms;
-    Alarms by_lifeline;               ///< Apart, so that a false one delays nothing.
-    std::array<Alarms, 2> to_failed;  ///< For the nearest gateways whose archives have failed.
+    AlarmTurns alarms;
   };
   struct Debt {
     LogId log;
@@ -88,6 +74,7 @@ class Mover {
   bool consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda);
   /// Those of the places that a rule may send now.
   RangeSet due(const LogId& log, std::size_t index, RangeSet places, Gates& gates, const Terrain& around);
+  RangeSet due_alarms(const LogId& log, RangeSet places, const AlarmTurns& alarms);
   /// Those of the places that have gathered for long enough.
   RangeSet ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate);
   /// The size of the batch that may go now, or 0.
@@ -99,12 +86,9 @@ class Mover {
   [[nodiscard]] Replicator::Job job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const;
   void consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& agenda);
   void pay_far(const CopyRule& rule, const Debt& debt);
-  /// The gateway with a failed archive that is next owed any of these, and the way there. Null if there is
-  /// none.
-  std::pair<Alarms*, const net::Route*> next_to_show(const LogId& log, const RangeSet& places);
   /// Seeks another gateway for alarms that no archive has, while they are new.
   void call_for(const LogId& log, const RangeSet& places);
-  void pay_alarm(const CopyRule& rule, const Debt& whole);
+  void pay_alarm(const CopyRule& rule, const Debt& debt);
   void pay_archive(const CopyRule& rule, const Debt& whole);
   void on_upload(const LogId& log, const Archives::Result& result);
 

@@ -1,4 +1,4 @@
-#include "device/log/copies/mover.h"
+#include "device/log/copies/sender.h"
 
 #include <algorithm>
 
@@ -35,17 +35,17 @@ RangeSet first_in_line(const RangeSet& places, Seq newest_end) {
 
 }  // namespace
 
-Terrain Mover::terrain() const {
+Terrain Sender::terrain() const {
   return {context_.on_battery(), archives_.flows(), replicator_.is_crowded(), context_.now > busy_until_};
 }
 
-LogStanding Mover::standing_of(const LogId& log) const {
+LogStanding Sender::standing_of(const LogId& log) const {
   Assessment need = ledger_.assess(log);
   RangeSet hemmed_in = need.unspread.empty() ? RangeSet() : topology_.hemmed_in(need.state, need.unspread);
   return {std::move(need), std::move(hemmed_in)};
 }
 
-std::uint64_t Mover::owed_afar() const {
+std::uint64_t Sender::owed_afar() const {
   std::uint64_t count = 0;
   for (const auto& [log, state] : store_.logs()) {
     if (log.stream != Stream::stamps || ledger_.duty_to(log) == Duty::holder) continue;
@@ -55,17 +55,17 @@ std::uint64_t Mover::owed_afar() const {
   return surroundings_.knows_places() ? count : 0;
 }
 
-RangeSet Mover::at_one_gateway(const LogState& state) const {
+RangeSet Sender::at_one_gateway(const LogState& state) const {
   return context_.has_two_gateways() ? state.urgent - held_twice(state.copies, Copy::Kind::archive)
                                      : RangeSet();
 }
 
 // A visiting collector may be underground for hours yet.
-bool Mover::is_delivered(const LogId& log, Seq seq) const {
+bool Sender::is_delivered(const LogId& log, Seq seq) const {
   const LogState& state = store_.state(log);
   const auto gates = indebted_.find(log);
   const auto has_failed = [&](const net::Route* route) {
-    return gates != indebted_.end() && net::contains(gates->second.alarms.failed, route->advert.gateway);
+    return gates != indebted_.end() && gates->second.alarms.missed_by(route->advert.gateway) > 0;
   };
   const bool may_hear_another =
       (surroundings_.listened() < kGatewaysAreHeardIn && at_one_gateway(state).contains(seq)) ||
@@ -74,7 +74,7 @@ bool Mover::is_delivered(const LogId& log, Seq seq) const {
          std::ranges::all_of(archives_.lacking(state, state.urgent & RangeSet(seq, seq + 1)), has_failed);
 }
 
-void Mover::on_roster() {
+void Sender::on_roster() {
   for (const auto& [log, state] : store_.logs()) {
     const RangeSet refuted = topology_.refuted(state);
     if (refuted.empty()) continue;
@@ -83,22 +83,20 @@ void Mover::on_roster() {
   }
 }
 
-void Mover::wake(const LogId& log) {
+void Sender::wake(const LogId& log) {
   indebted_.try_emplace(log);
   look_at_ = context_.now;
 }
 
-void Mover::wake() {
+void Sender::wake() {
   const bool is_new = archives_.steady_for() == 0;
-  for (const auto& [log, state] : store_.own_logs()) {
-    Gates& gates = indebted_[log];
-    if (!gates.alarms.sent.empty())
-      gates.alarms.sent = is_new ? RangeSet() : gates.alarms.sent & replicator_.in_flight(log, Way::inward);
-  }
+  for (const auto& [log, state] : store_.own_logs())
+    indebted_[log].alarms.wait_only_for(
+        is_new || state.urgent.empty() ? RangeSet() : replicator_.in_flight(log, Way::inward));
   look_at_ = context_.now;
 }
 
-void Mover::on_opening() {
+void Sender::on_opening() {
   // By then the devices at the opening have told each other whom they hear.
   const Uptime then = context_.now + kLookForAWayEvery + context_.random.below(kLookForAWayEvery);
   // Among sleepers the time needs the air just then, and a gateway's advert may make far copies needless.
@@ -107,15 +105,15 @@ void Mover::on_opening() {
   look_at_.no_later_than(then);
 }
 
-void Mover::on_convoy() { look_at_ = convoy_at_ = context_.now; }
+void Sender::on_convoy() { look_at_ = convoy_at_ = context_.now; }
 
-void Mover::on_lifeline() {
+void Sender::on_lifeline() {
   for (const auto& [log, gates] : indebted_) {
     if (!store_.state(log).urgent.empty()) look_at_ = context_.now;
   }
 }
 
-void Mover::consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& agenda) {
+void Sender::consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& agenda) {
   const auto mark = left_at_.lower_bound({issuer});
   bool is_part = mark != left_at_.end() && mark->device == issuer;
   auto next = indebted_.lower_bound(is_part ? *mark : LogId{issuer});
@@ -134,7 +132,7 @@ void Mover::consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& age
   if (is_part) look_at_.no_later_than(context_.now + kLookForAWayEvery);
 }
 
-void Mover::run() {
+void Sender::run() {
   far_.run();
   if (topology_.take_change()) {
     on_roster();
@@ -157,30 +155,17 @@ void Mover::run() {
   }
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];
-    const auto pay = rule.to == To::far_holder     ? &Mover::pay_far
-                     : rule.to == To::each_gateway ? &Mover::pay_alarm
-                                                   : &Mover::pay_archive;
+    const auto pay = rule.to == To::far_holder     ? &Sender::pay_far
+                     : rule.to == To::each_gateway ? &Sender::pay_alarm
+                                                   : &Sender::pay_archive;
     if (agenda[i]) (this->*pay)(rule, *agenda[i]);
   }
 }
 
-void Mover::Alarms::review(const LogState& state, Uptime now) {
-  elsewhere = elsewhere & sent;
-  sent = (state.not_at(sent_to, sent) | elsewhere) & state.urgent;
-  if (state.urgent.empty()) *this = {};
-  if (again_at.due(now) && !std::exchange(sent, {}).empty()) {
-    ++turn;
-    std::erase(failed, sent_to);
-    failed.push_back(sent_to);
-  }
-  if (sent.empty()) again_at.clear();
-}
-
-bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
+bool Sender::consider(const LogId& log, Gates& gates, const Terrain& around, Agenda& agenda) {
   if (const LogState& state = store_.state(log); !state.urgent.empty() && archives_.first() != nullptr) {
     RangeSet taken = state.urgent & state.archived();
-    if (taken == state.urgent && archives_.lacking(state, taken).empty())
-      gates.alarms = gates.by_lifeline = {};
+    if (taken == state.urgent && archives_.lacking(state, taken).empty()) gates.alarms.on_all_taken();
     // A gateway that lacks it may be out of reach only for now.
     RangeSet recent = context_.has_two_gateways() ? taken : RangeSet();
     while (!recent.empty() && context_.now - ledger_.birth_of(log, recent.first()) >= kGoneAfter)
@@ -189,11 +174,7 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
     if (archives_.lacking(state, taken).empty()) store_.end_urgency(log, taken);
   }
   const LogStanding stands = standing_of(log);
-  for (Alarms* alarms :
-       {&gates.alarms, &gates.by_lifeline, &gates.to_failed.front(), &gates.to_failed.back()}) {
-    alarms->review(stands.state, context_.now);
-    look_at_.no_later_than(alarms->again_at);
-  }
+  look_at_.no_later_than(gates.alarms.review(stands.state, context_.now));
   bool any = !stands.hemmed_in.empty();
   if (any) {
     const bool pressing = !around.gateway_flows && !(stands.hemmed_in - stands.archived).empty();
@@ -215,32 +196,16 @@ bool Mover::consider(const LogId& log, Gates& gates, const Terrain& around, Agen
   return any;
 }
 
-RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates& gates,
-                    const Terrain& around) {
+RangeSet Sender::due(const LogId& log, std::size_t index, RangeSet places, Gates& gates,
+                     const Terrain& around) {
   const CopyRule& rule = kCopyRules[index];
   const bool own = log.device == context_.self();
   const bool upload = rule.to != To::far_holder;
   if (!around.spare || !own) look_at_.no_later_than(context_.now + kLookForAWayEvery);
-  RangeSet unshown;
-  if (rule.to == To::each_gateway) {
-    if (const Alarms* failed = next_to_show(log, places).first)
-      unshown = places - failed->sent - failed->shown;
-    if (archives_.first() == nullptr && archives_.lifeline() == nullptr &&
-        archives_.failed_archive(0) != nullptr) {
-      call_for(log, places);
-      return unshown;
-    }
-    places = places -
-             (gates.alarms.sent & (archives_.lifeline() != nullptr ? gates.by_lifeline : gates.alarms).sent);
-  }
   if (rule.priority != Priority::alarms)
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
   places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
-  if (const LogState& state = store_.state(log); rule.to == To::each_gateway) {
-    // Those that only wait for news of a cut must not stand before others.
-    const RangeSet twice = places & held_twice(state.copies, Copy::Kind::archive);
-    return unshown | (!twice.empty() && archives_.lacking(state, twice).empty() ? places - twice : places);
-  }
+  if (rule.to == To::each_gateway) return due_alarms(log, std::move(places), gates.alarms);
   // An heir first learns whether the archives have its entries, as they mostly do.
   if (!upload) {
     if (!own && around.gateway_flows && !watch_.takes_at(log, false).is_set()) return {};
@@ -258,7 +223,18 @@ RangeSet Mover::due(const LogId& log, std::size_t index, RangeSet places, Gates&
   return {};
 }
 
-RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate) {
+RangeSet Sender::due_alarms(const LogId& log, RangeSet places, const AlarmTurns& alarms) {
+  const LogState& state = store_.state(log);
+  // Those that only wait for news of a cut must not stand before others.
+  const RangeSet twice = places & held_twice(state.copies, Copy::Kind::archive);
+  if (!twice.empty() && archives_.lacking(state, twice).empty()) places = places - twice;
+  if (places.empty()) return places;
+  const bool can_go = alarms.next(state, places, archives_).has_value();
+  if ((can_go || archives_.first() == nullptr) && alarms.have_failed(archives_)) call_for(log, places);
+  return can_go ? places : RangeSet();
+}
+
+RangeSet Sender::ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate) {
   if (gathering.halts) return context_.now - spare_at_ >= gathering.first ? places : RangeSet();
   const RangeSet::Range waiting = places.run_from(gate.open_before);
   if (waiting.first == waiting.end) return places;
@@ -276,7 +252,7 @@ RangeSet Mover::ripe(const LogId& log, const RangeSet& places, Gathering gatheri
   return places;
 }
 
-std::size_t Mover::allowed(Deadline opens_at, Way way, Priority priority) {
+std::size_t Sender::allowed(Deadline opens_at, Way way, Priority priority) {
   const net::Allowance allowance = opens_at.due(context_.now) ? replicator_.allowance({.rule = way}, priority)
                                                               : net::Allowance{0, opens_at};
   if (allowance.bytes == 0 && priority == Priority::exposed && replicator_.is_crowded())
@@ -288,19 +264,19 @@ std::size_t Mover::allowed(Deadline opens_at, Way way, Priority priority) {
 }
 
 // On crowded air, a far copy of what is late would only make all of it later.
-bool Mover::is_better_uploaded(const Terrain& around) const {
+bool Sender::is_better_uploaded(const Terrain& around) const {
   return around.gateway_flows &&
          (around.crowded || (archives_.progress().failures() == 0 && is_near(*archives_.first())));
 }
 
 // It costs a second answer, which slow air can spare only if that clears the entries much sooner.
-bool Mover::is_worth_a_ride(const net::Route& route) const {
+bool Sender::is_worth_a_ride(const net::Route& route) const {
   if (reach_of(route) <= kDevicesInAFall) return false;
   const bool prompt = archives_.progress().flows(context_.now) && !replicator_.is_crowded();
   return prompt ? archives_.has_only_one_word() : !is_near(route);
 }
 
-Replicator::Job Mover::job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const {
+Replicator::Job Sender::job_for(const CopyRule& rule, const Debt& debt, std::size_t bytes) const {
   return {.priority = rule.priority,
           .log = debt.log,
           .owed = debt.places,
@@ -308,7 +284,7 @@ Replicator::Job Mover::job_for(const CopyRule& rule, const Debt& debt, std::size
           .age = context_.now - ledger_.birth_of(debt.log, debt.places.first())};
 }
 
-void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
+void Sender::pay_far(const CopyRule& rule, const Debt& debt) {
   if (rule.rest_per_wait > 0 && !spare_air_at_.due(context_.now))
     return look_at_.no_later_than(spare_air_at_);
   const std::size_t bytes = allowed(far_.progress().opens_at(), Way::away, rule.priority);
@@ -333,21 +309,7 @@ void Mover::pay_far(const CopyRule& rule, const Debt& debt) {
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }
 
-std::pair<Mover::Alarms*, const net::Route*> Mover::next_to_show(const LogId& log, const RangeSet& places) {
-  Gates& gates = indebted_[log];
-  for (std::size_t rank = 0; rank < gates.to_failed.size(); ++rank) {
-    const net::Route* route = archives_.failed_archive(rank);
-    if (route == nullptr) break;
-    Alarms& alarms = gates.to_failed[rank];
-    if (std::exchange(alarms.sent_to, route->advert.gateway) != route->advert.gateway) alarms.shown = {};
-    if (std::exchange(alarms.edition, route->advert.edition) != route->advert.edition) alarms.shown = {};
-    if (!store_.state(log).not_at(alarms.sent_to, places - alarms.sent - alarms.shown).empty())
-      return {&alarms, route};
-  }
-  return {};
-}
-
-void Mover::call_for(const LogId& log, const RangeSet& places) {
+void Sender::call_for(const LogId& log, const RangeSet& places) {
   if (context_.now - ledger_.birth_of(log, places.end() - 1) >= net::Lifeline::kNeededFor ||
       (places - store_.state(log).archived()).empty())
     return;
@@ -355,53 +317,21 @@ void Mover::call_for(const LogId& log, const RangeSet& places) {
   look_at_.no_later_than(context_.now + kLookForAWayEvery);
 }
 
-void Mover::pay_alarm(const CopyRule& rule, const Debt& whole) {
-  Gates& gates = indebted_[whole.log];
-  const Nanos age = context_.now - ledger_.birth_of(whole.log, whole.places.end() - 1);
-  const bool has_failed = archives_.lifeline() != nullptr
-                              ? gates.by_lifeline.turn > 0
-                              : gates.alarms.turn > 0 || archives_.first() == nullptr;
-  const LogState& state = store_.state(whole.log);
-  if (has_failed) call_for(whole.log, whole.places);
-  const net::Route* route = archives_.lifeline();
-  const bool by_lifeline =
-      route != nullptr && !state.not_at(route->advert.gateway, whole.places - gates.by_lifeline.sent).empty();
-  const auto [to_failed, way_to_failed] = next_to_show(whole.log, whole.places);
-  Alarms& alarms = to_failed != nullptr ? *to_failed : by_lifeline ? gates.by_lifeline : gates.alarms;
-  Debt debt{whole.log, whole.places - alarms.sent - alarms.shown};
-  // Those that no gateway has must not wait for one that is slow to take the rest.
-  if (const RangeSet unheard = debt.places - state.archived(); !unheard.empty()) debt.places = unheard;
-  if (to_failed != nullptr) {
-    route = way_to_failed;
-  } else if (!by_lifeline) {
-    std::vector<const net::Route*> routes = archives_.lacking(state, debt.places);
-    if (routes.empty()) return;
-    // The one that has gone longest without failing.
-    for (const DeviceId failed : alarms.failed) {
-      const auto is_it = [&](const net::Route* each) { return each->advert.gateway == failed; };
-      if (const auto it = std::ranges::find_if(routes, is_it); it != routes.end()) {
-        const net::Route* last = *it;
-        routes.erase(it);
-        routes.push_back(last);
-      }
-    }
-    route = routes[0];
-  }
-  const std::size_t bytes = allowed(Uptime{}, Way::inward, rule.priority);
-  if (bytes == 0) return;
-  alarms.sent_to = route->advert.gateway;
-  alarms.elsewhere = alarms.elsewhere | (alarms.sent - state.not_at(alarms.sent_to, alarms.sent));
-  debt.places = state.not_at(alarms.sent_to, debt.places);
+void Sender::pay_alarm(const CopyRule& rule, const Debt& debt) {
+  AlarmTurns& alarms = indebted_[debt.log].alarms;
+  const std::optional<AlarmTurns::Turn> turn = alarms.next(store_.state(debt.log), debt.places, archives_);
+  const std::size_t bytes = turn ? allowed(Uptime{}, Way::inward, rule.priority) : 0;
+  if (!turn || bytes == 0) return;
+  const Nanos age = context_.now - ledger_.birth_of(debt.log, turn->places.end() - 1);
   const Nanos wait = archives_.send_alarm(
-      job_for(rule, debt, bytes), *route, alarms.turn,
+      job_for(rule, {debt.log, turn->places}, bytes), *turn->route,
+      alarms.missed_by(turn->route->advert.gateway),
       [this, log = debt.log](const Archives::Result& result) { on_upload(log, result); });
-  alarms.sent = alarms.sent | debt.places;
-  alarms.again_at.no_later_than(context_.now +
-                                std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
+  alarms.on_sent(*turn, context_.now + std::max(wait, std::min(age / kAgeForAnAlarmsRest, kGatewaysChance)));
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }
 
-void Mover::pay_archive(const CopyRule& rule, const Debt& whole) {
+void Sender::pay_archive(const CopyRule& rule, const Debt& whole) {
   Debt debt = whole;
   const LogState& state = store_.state(debt.log);
   const net::Route* route =
@@ -423,16 +353,11 @@ void Mover::pay_archive(const CopyRule& rule, const Debt& whole) {
   look_at_.no_later_than(context_.now + Replicator::kReadWithin);
 }
 
-void Mover::on_upload(const LogId& log, const Archives::Result& result) {
+void Sender::on_upload(const LogId& log, const Archives::Result& result) {
   look_at_ = context_.now;
   watch_.on_upload(log, result);
   if (!indebted_.contains(log)) return;
-  if (result.answered) indebted_[log].alarms.elsewhere = {};
-  for (Alarms& alarms : indebted_[log].to_failed) {
-    if (alarms.sent_to != result.shown_by) continue;
-    alarms.shown = alarms.shown | result.sent;
-    alarms.sent = {};
-  }
+  if (result.shown_by) indebted_[log].alarms.on_shown(*result.shown_by, result.sent);
   if (!result.refused || !result.is_spare) return;
   // A second copy that is refused must hold up nothing else.
   indebted_[log].by_rule.back() = {0, context_.now + kCopyRules.back().gathering(terrain()).every};
