@@ -22,7 +22,6 @@ void Bookkeeper::on_loaded() {
   store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
   near.wake();
   sender.wake();
-  sender.on_roster();
   archive_watch.on_roster();
 }
 
@@ -53,6 +52,11 @@ void Bookkeeper::on_damage(const LogId& log) {
 void Bookkeeper::inherit(const LogId& log) {
   archive_watch.adopt(log);
   sender.wake(log);
+}
+
+void Bookkeeper::take_over(const Place& place, std::optional<DeviceId> lead) {
+  ledger.note_handed_over(place, lead);
+  sender.wake(place.log);
 }
 
 void Bookkeeper::on_copy_lost() {
@@ -98,7 +102,7 @@ void Bookkeeper::run_copies() {
   scrubber.run();
   overdue.run();
   relapses.run();
-  left_behind.run();
+  hand_over.run();
   pruner.free_if_needed();
 }
 

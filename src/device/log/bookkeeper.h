@@ -11,7 +11,7 @@
 #pragma once
 
 #include "device/log/copies/clearance.h"
-#include "device/log/copies/left_behind.h"
+#include "device/log/copies/hand_over.h"
 #include "device/log/copies/overdue_copies.h"
 #include "device/log/copies/relapses.h"
 #include "device/log/copies/sender.h"
@@ -41,12 +41,8 @@ class Bookkeeper {
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes, network.lifeline};
   Topology topology{context, network.surroundings};
-  Ledger ledger{context,
-                store,
-                network.surroundings,
-                topology,
-                {.on_issuer_absent = [this](const LogId& log) { archive_watch.adopt(log); },
-                 .on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
+  Ledger ledger{context,  store,    network.surroundings,
+                topology, archives, {.on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
   ArchiveWatch archive_watch{context, store, archives, ledger,
                              [this](const LogId& log) { sender.wake(log); }};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
@@ -54,17 +50,20 @@ class Bookkeeper {
   KeyBook keys{context, store};
   TryFinder finder{context, store, keys, catch_up};
   Pruner pruner{context, store, archives, archive_watch, keys};
-  Holder holder{context,
-                store,
-                pruner,
-                network.forwarder,
-                {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
-                 .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
-                 .neighbour_lists = [this] { return network.surroundings.signed_lists(); },
-                 .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); }}};
+  Holder holder{
+      context,
+      store,
+      pruner,
+      network.forwarder,
+      {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
+       .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
+       .neighbour_lists = [this] { return network.surroundings.signed_lists(); },
+       .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); },
+       .on_handed_over = [this](const Place& place, std::optional<DeviceId> lead) { take_over(place, lead); },
+       .spread = [this](const LogId& log) { return ledger.proven_spread(log); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
   OverdueCopies overdue{context, store};
-  LeftBehind left_behind{context, store};
+  HandOver hand_over{context, store, replicator, topology, archives, ledger};
   HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
                     ledger,  archive_watch};
   Relapses relapses{context, store, replicator, ledger};
@@ -86,6 +85,7 @@ class Bookkeeper {
   void on_entry(const LogId& log);
   void on_damage(const LogId& log);
   void inherit(const LogId& log);
+  void take_over(const Place& place, std::optional<DeviceId> lead);
   void on_copy_lost();
   void on_shrunk(DeviceId neighbour);
   void on_checkpoint(const Checkpoint& checkpoint);

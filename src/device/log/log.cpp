@@ -185,7 +185,6 @@ void Log::set_credentials(RosterPtr roster, const KeyPair& key, Uptime now) {
   parts_->desk.follow_roster();
   parts_->books.store.drop_unqualified();
   parts_->books.archive_watch.on_roster();
-  parts_->books.sender.on_roster();
   next_timer_ = now;
 }
 

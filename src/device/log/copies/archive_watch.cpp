@@ -64,13 +64,16 @@ void ArchiveWatch::review_lapsed() {
   if (context_.now < lapsed_at_) return;
   lapsed_at_ = context_.now + kLookEvery;
   // Crowded air loses rounds, and a question from every device would lose more.
-  if (archives_.first() == nullptr || archives_.is_crowded()) return;
+  if (archives_.first() == nullptr) return;
   for (const auto& [log, state] : store_.logs()) {
     if (context_.now < rationed_until_ && log.boot != context_.boot()) continue;
     const Duty duty = ledger_.duty_to(log);
-    if (duty == Duty::holder || (duty == Duty::heir && state.entrusted.empty()) ||
-        !ledger_.needs_inventory(log))
-      continue;
+    if (duty == Duty::holder || (duty == Duty::heir && state.entrusted.empty())) continue;
+    if (archives_.flows() && ledger_.awaits_others(log)) {
+      if (Watched& watched = watched_[log]; watched.survey == Watched::Survey::done) review(log);
+      look_at_ = context_.now;
+    }
+    if (archives_.is_crowded() || !ledger_.needs_inventory(log)) continue;
     if (Watched& watched = watched_[log]; watched.survey == Watched::Survey::done) review(log);
     look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
   }
@@ -124,12 +127,10 @@ void ArchiveWatch::on_round(const net::Advert& advert, Nanos date) {
     }
   }
   adopt_damaged();
-  if (changed) left_behind_at_ = context_.now;
   // After an outage all around are missed until their reports are in, and the gateway asks again for the
   // rest.
   if (!context_.on_battery() || archives_.steady_for() > 5 * kHealthPeriod / 2) {
     for (const net::Missing& missing : advert.missing) adopt_missing(missing);
-    if (advert.archiving && context_.now >= left_behind_at_ && !archives_.is_crowded()) adopt_left_behind();
   }
   look_at_ = context_.now;
 }
@@ -142,15 +143,6 @@ void ArchiveWatch::adopt_damaged() {
     if (log.device == context_.self() || state.lost.empty() || state.damaged().empty()) continue;
     damaged_.insert(log);
     if (before.contains(log)) adopt(log);
-  }
-}
-
-void ArchiveWatch::adopt_left_behind() {
-  left_behind_at_ = context_.now + kGoneAfter;
-  for (const auto& [log, state] : store_.logs()) {
-    if (log.device != context_.self() && context_.peer(log.device) == nullptr && !unarchived(state).empty() &&
-        context_.is_vehicle(log.device))
-      adopt(log);
   }
 }
 
@@ -199,7 +191,8 @@ void ArchiveWatch::on_checkpoint(const Checkpoint& checkpoint) {
 Deadline ArchiveWatch::takes_at(const LogId& log, bool unsurveyed) const {
   const auto found = watched_.find(log);
   // A log of this start that has never been sent is in no archive.
-  if (found == watched_.end()) return log.boot == context_.boot() ? Uptime{} : Deadline();
+  if (found == watched_.end())
+    return log.boot == context_.boot() || (unsurveyed && ledger_.is_dated(log)) ? Uptime{} : Deadline();
   return unsurveyed || found->second.survey == Watched::Survey::done ? found->second.refused_until
                                                                      : Deadline();
 }

@@ -71,8 +71,6 @@ class ArchiveWatch {
   void review_lapsed();
   /// Where nobody has supplied a damaged copy, the archives may show that it is not needed.
   void adopt_damaged();
-  /// A vehicle may have lost its disk since it drove on, and would then know nothing of these.
-  void adopt_left_behind();
   void adopt_missing(const net::Missing& missing);
   void send_checkpoint(const net::Route& route);
   void survey_next();
@@ -88,7 +86,6 @@ class ArchiveWatch {
   std::map<DeviceId, Heard> editions_;
   std::set<LogId> damaged_;  ///< At the last look.
   Uptime damaged_at_;
-  Uptime left_behind_at_;
   std::map<DeviceId, std::size_t> ended_keys_;  ///< Of each issuer, when its logs were last adopted for that.
   std::set<DeviceId> spared_;  ///< Neighbours that have been called missing, though heard here.
   Deadline look_at_;

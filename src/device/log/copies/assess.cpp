@@ -14,7 +14,7 @@ RangeSet freeable_at_holders(const LogState& state, Uptime since, bool collector
 
 Assessment assess(const Facts& facts) {
   const LogState& state = facts.state;
-  Assessment need{state, facts.stream, facts.duty == Duty::issuer, state.archived()};
+  Assessment need{state, facts.stream, facts.duty <= Duty::vehicle, state.archived()};
   if (facts.duty == Duty::holder) return need;
   const RangeSet answered_for = need.own ? state.stored : state.stored & state.entrusted;
   const auto underground = [&](Uptime since) {
@@ -26,6 +26,8 @@ Assessment assess(const Facts& facts) {
   need.unproven = need.exposed.empty() ? RangeSet() : need.exposed & underground(kLongAgo);
   need.unspread = need.unproven - facts.spread.enough;
   need.alarms = answered_for & state.urgent;
+  need.deferred = facts.deferred;
+  if (facts.duty == Duty::vehicle) return need;
   RangeSet owed = need.unproven | state.unwritten;
   if (facts.has_gateways) owed = owed | (need.alarms - held_twice(state.copies, Copy::Kind::archive));
   // An issuer cannot speak for entries that have yet to come back to its disk.

@@ -8,7 +8,8 @@ namespace meshtime {
 /// What this device is to a log.
 enum class Duty : std::uint8_t {
   issuer,
-  heir,  ///< A witness, whose issuer is lost.
+  vehicle,  ///< An issuer whose witnesses send its entries on.
+  heir,     ///< A witness, whose issuer is lost or a vehicle.
   holder,
 };
 
@@ -26,6 +27,7 @@ struct Facts {
   Uptime recent_from;  ///< An archive's statement from before this proves nothing.
   bool is_small_mine = false;
   bool has_gateways = false;
+  RangeSet deferred;
 };
 
 /// Reports, clients, holders and the sender all go by this. What is not proven clear is exposed.
@@ -39,6 +41,7 @@ struct Assessment {
   RangeSet unproven;  ///< Nor does an archive's old word, which is asked for before it is given up.
   RangeSet unspread;  ///< They are owed another copy. The rest await a proof of where theirs lie.
   RangeSet alarms;
+  RangeSet deferred;   ///< Another device owes these first, and has not had its chance.
   Seq first_owed = 0;  ///< Its holders answer for the log from here on, should this device be lost.
 
   /// Whether an entry is the device's own, and is neither exposed nor lost.

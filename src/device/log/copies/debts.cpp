@@ -74,7 +74,8 @@ Debts debts(const LogStanding& log) {
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const CopyRule& rule = kCopyRules[i];
     if (const RangeSet places = rule.owed(log); !places.empty())
-      owed[i] = places & (rule.awaits_receipts ? sendable : log.state.held() - log.state.oversize);
+      owed[i] = (places & (rule.awaits_receipts ? sendable : log.state.held() - log.state.oversize)) -
+                (log.own && rule.to == To::each_gateway ? RangeSet() : log.deferred);
   }
   return owed;
 }

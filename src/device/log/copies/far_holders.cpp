@@ -76,7 +76,6 @@ const Statement* FarHolders::conclude(const net::Heading& heading, const Replica
 }
 
 void FarHolders::ride_on(Replicator::Job& upload, DeviceId inward) {
-  if (moves()) return;
   upload.heading.onward = topology_.onward(inward);
   upload.on_the_way = [this, heading = upload.heading, log = upload.log](const Replicator::Outcome& outcome) {
     if (const Statement* said = said_at_the_end(heading, outcome)) note(log, heading, *said, outcome.sent);
@@ -90,12 +89,11 @@ bool FarHolders::note(const LogId& log, const net::Heading& heading, const State
   if (net::contains(watch_.distrusted(), said.signer) || kept != (sent & said.covers(log)) ||
       kept.empty() != sent.empty())
     return false;
-  Copy end{said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.way, said.short_by)};
+  Copy end{
+      said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.signer, said.short_by)};
   const LogState& before = store_.state(log);
   const RangeSet was_clear = topology_.spread(before, Apart::probably);
   const Copy* known = find_copy(before.copies, end);
-  // What a vehicle has sent there by the relays' reckoning has yet to be judged by the map.
-  if (moves() && known != nullptr && known->short_by == 0 && heading.follows_a_route()) end.short_by = 0;
   store_.note_copy(
       log, end.with(said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log))));
   std::erase_if(answered_, [&](const auto& one) { return context_.now - one.second > kAnswerLasts; });
@@ -109,7 +107,6 @@ bool FarHolders::note(const LogId& log, const net::Heading& heading, const State
         other.kind == Copy::Kind::far && !paired.empty() && !answered_.contains(other.device))
       watch_.put_on_trial(other, {log, paired.first()});
   }
-  if (moves()) store_.note_far(log, clear);
   explored_ = 0;
   return true;
 }
@@ -166,7 +163,7 @@ void FarHolders::run() {
 }
 
 Uptime FarHolders::explore(bool pressing) {
-  if (topology_.wants_lists() && (pressing || !moves())) {
+  if (topology_.wants_lists()) {
     fetch_lists();
     if (fetched_in_vain_ < kEagerTurns / 2) return context_.now + kSecond;
   }

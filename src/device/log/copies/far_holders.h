@@ -37,7 +37,6 @@ class FarHolders {
   [[nodiscard]] const Progress& progress() const { return progress_; }
 
  private:
-  [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
   /// Tells the topology where it has ended, and returns what was said there. Null if it failed.
   const Statement* conclude(const net::Heading& heading, const Replicator::Outcome& outcome);
   /// False unless the holder has all that was sent.

@@ -123,9 +123,14 @@ void Holder::on_request(net::Packet packet, Uptime woke) {
     events_.on_disk_state(asker, request.disk_dead);
   task->busy = request.inventory && !store_.lists_all();
   in_hand_.insert(task->payer);
-  if (log.device == asker) store_.relieve(log, request.clear_before, request.owed_again);
+  if (log.device == asker && !context_.is_vehicle(asker))
+    store_.relieve(log, request.clear_before, request.owed_again);
   if (request.owed_again) await_sync(task);
   for (const StoredEntry& entry : task->entries) keep_unless_held(task, entry);
+  for (const StoredEntry& entry : task->entries) {
+    if (direct && log.device == asker && context_.is_vehicle(asker))
+      events_.on_handed_over({log, entry.parcel.seq}, request.lead);
+  }
   const auto checkpoint = decode_checkpoint(request.checkpoint);
   if (checkpoint && checkpoint->log == log && checkpoint->size > store_.state(log).checkpoint &&
       store_.logs().contains(log) && verify_checkpoint(*checkpoint, context_.roster()))
@@ -163,10 +168,16 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
                     task->receipt = held->receipts[i];
                 }
                 task->stored_receipt = task->receipt.has_value();
-                // Each witness of a lost issuer brings its own receipt.
+                // Each witness of a lost issuer brings its own receipt, and a vehicle its other holder's.
                 const DeviceId asker = task->challenge.asker;
+                const bool is_from_its_vehicle = asker == place.first.device && context_.is_vehicle(asker) &&
+                                                 same && held->receipts.size() < kWantedReceipts;
+                const auto is_new = [&](const Receipt& receipt) {
+                  return (receipt.holder == asker || is_from_its_vehicle) &&
+                         !is_signed_for(*held, receipt.holder);
+                };
                 if (!same || (task->request.wants_receipt && !task->receipt) ||
-                    (is_signed_for(entry, asker) && !is_signed_for(*held, asker)))
+                    std::ranges::any_of(entry.receipts, is_new))
                   keep(task, entry, held && !same);
                 release(task);
               });
@@ -255,6 +266,8 @@ Statement Holder::state(const Task& task) const {
   statement.no_room = task.no_room || store_.is_dead();
   statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();
+  if (context_.is_vehicle(asked.device) && asked.device == task.challenge.asker && task.entries.empty())
+    statement.spread = events_.spread(asked);
   if (task.request.lacking) statement.known_for = events_.known_for(task.challenge.asker);
   if (task.packet.heading.rule == net::Heading::Rule::away) {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());

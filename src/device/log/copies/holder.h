@@ -61,6 +61,9 @@ class Holder {
     std::function<Nanos(DeviceId)> known_for;
     std::function<Bytes()> neighbour_lists;
     std::function<void(DeviceId, bool dead)> on_disk_state;
+    /// A vehicle has left an entry here. See `Request::lead`.
+    std::function<void(const Place&, std::optional<DeviceId> lead)> on_handed_over;
+    std::function<RangeSet(const LogId&)> spread;
   };
 
   Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, Events events)

@@ -121,7 +121,7 @@ int HolderWatch::copies_of(const LogId& log, Seq seq) const {
 Uptime HolderWatch::ask_to_prove(const Copy& far, const Place& place) {
   add_holder(far);
   const auto found = contacts_.find({far.kind, far.device});
-  if (found == contacts_.end() || !can_reach(found->first, found->second)) return {};
+  if (found == contacts_.end() || !can_reach(found->first)) return {};
   Contact& contact = found->second;
   if (contact.asking || contact.silences > 0) return contact.checked;
   contact.to_check = true;
@@ -147,14 +147,16 @@ Nanos HolderWatch::known_for(DeviceId neighbour) const {
 std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
   std::optional<Place> chosen;
   Seq count = 0;
-  for (const auto& [log, state] : store_.own_logs()) {
+  for (const auto& [log, state] : logs_at(Copy::Kind::far)) {
     const Copy* copy = state.copy_at(far_holder, Copy::Kind::far);
     const RangeSet places =
-        copy == nullptr ? RangeSet()
-                        : (copy->held & state.held()) -
-                              (replicator_.is_crowded() ? state.archived() : safely_archived(state.copies));
+        copy == nullptr || ledger_.duty_to(log) == Duty::holder
+            ? RangeSet()
+            : (copy->held & state.held()) -
+                  (replicator_.is_crowded() ? state.archived() : safely_archived(state.copies));
     // A proof speaks for one log, so the holder lists the others.
-    if (chosen && !places.empty()) contacts_.at({Copy::Kind::far, far_holder}).ask_at = context_.now;
+    if (chosen && !places.empty() && log.device == context_.self())
+      contacts_.at({Copy::Kind::far, far_holder}).ask_at = context_.now;
     for (const RangeSet::Range run : places.ranges()) {
       count += run.end - run.first;
       if (const Seq lot = context_.random.next() % count; lot < run.end - run.first)
@@ -170,9 +172,13 @@ bool HolderWatch::is_parked_since(Uptime then) const {
   });
 }
 
+LogStore::Logs HolderWatch::logs_at(Copy::Kind kind) const {
+  return kind == kNear ? store_.own_logs() : LogStore::Logs{store_.logs().begin(), store_.logs().end()};
+}
+
 bool HolderWatch::holds_any(const Key& key) const {
-  return std::ranges::any_of(store_.own_logs(), [&](const auto& log) {
-    return log.second.copy_at(key.second, key.first) != nullptr;
+  return std::ranges::any_of(logs_at(key.first), [&](const auto& log) {
+    return log.second.copy_at(key.second, key.first) != nullptr && ledger_.duty_to(log.first) != Duty::holder;
   });
 }
 
@@ -237,9 +243,8 @@ void HolderWatch::add_holder(const Copy& copy) {
     return;
   }
   // A vehicle leaves its holders behind as a matter of course.
-  const DeviceId first_hop = copy.way.empty() ? copy.device : copy.way[0];
   if (copy.kind > Copy::Kind::far ||
-      (context_.is_vehicle(context_.self()) && context_.peer(first_hop) == nullptr))
+      (context_.moves() && (copy.kind != kNear || context_.peer(copy.device) == nullptr)))
     return;
   if (copy.kind == kNear) {
     if (Contact* contact = add(key, {copy.device}, now)) contact->from_disk = !listed_;
@@ -261,7 +266,8 @@ void HolderWatch::list_contacts() {
   for (const RadioPeer& peer : context_.peers()) {
     if (!peer.vehicle || ask_vehicles) add({kNear, peer.device}, {peer.device}, now);
   }
-  for (const auto& [log, state] : store_.own_logs()) {
+  for (const auto& [log, state] : store_.logs()) {
+    if (state.copies.empty() || ledger_.duty_to(log) == Duty::holder) continue;
     for (const Copy& copy : state.copies) add_holder(copy);
   }
   for (const DeviceId known : listed_ ? std::span<const DeviceId>() : store_.neighbours()) {
@@ -295,13 +301,12 @@ void HolderWatch::remember_neighbours() {
 }
 
 /// A fixed device that has lost the first hop to a far holder has lost that holder, and finds so by asking.
-bool HolderWatch::can_reach(const Key& key, const Contact& contact) const {
-  if (key.first != kNear && !context_.is_vehicle(context_.self())) return true;
-  return !contact.way.empty() && context_.peer(contact.way[0]) != nullptr;
+bool HolderWatch::can_reach(const Key& key) const {
+  return key.first != kNear || context_.peer(key.second) != nullptr;
 }
 
 bool HolderWatch::is_gone(const Key& key, Contact& contact) {
-  if (key.first != kNear) return !contact.asking && (!holds_any(key) || !can_reach(key, contact));
+  if (key.first != kNear) return !contact.asking && !holds_any(key);
   if (const RadioPeer* peer = context_.peer(key.second)) {
     contact.in_reach = context_.now;
     contact.heard = peer->heard;
@@ -320,7 +325,7 @@ bool HolderWatch::is_gone(const Key& key, Contact& contact) {
 }
 
 void HolderWatch::give_up(const Key& key) {
-  for (const auto& [log, state] : store_.own_logs()) store_.note_copy(log, {key.second, key.first});
+  for (const auto& [log, state] : logs_at(key.first)) store_.note_copy(log, {key.second, key.first});
 }
 
 // With no index, any neighbour may be a holder.
@@ -363,7 +368,7 @@ void HolderWatch::run() {
   for (auto& [key, contact] : contacts_) {
     const bool due = contact.ask_at.due(context_.now);
     if (contact.asking || asking == kMostAsking || !(due || contact.to_check) ||
-        context_.now < contact.not_before || !can_reach(key, contact) ||
+        context_.now < contact.not_before || !can_reach(key) ||
         (contact.page && restorer_.is_behind(key.second)))
       continue;
     if (sparing && key.first == kNear && replicator_.is_crowded()) continue;
@@ -472,6 +477,9 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
                       // One that has lost anything is asked about all its logs.
                       if (note_holdings(key, *said, false)) contact.ask_at = context_.now;
                       if (proven) return;
+                      for (const auto& [each, state] : store_.logs()) {
+                        if (each.device != context_.self()) store_.note_copy(each, {key.second, key.first});
+                      }
                       // One that owns up to a loss gets the entry again, but must then keep it.
                       contact.check_at = context_.now + kFirstCheckAfter;
                       if (!failed_before && (said->logs.size() != 1 || !said->logs[0].held.contains(seq)))
@@ -484,7 +492,7 @@ void HolderWatch::ask_for_proof(const Key& key, const OpenedEntry& entry) {
 
 bool HolderWatch::note_holdings(const Key& key, const Statement& statement, bool inventory) {
   bool lost = false;
-  for (const auto& [log, state] : store_.own_logs()) {
+  for (const auto& [log, state] : inventory ? store_.own_logs() : store_.logs_of(statement.from.log.device)) {
     const RangeSet covered = inventory || log == statement.from.log ? statement.covers(log) : RangeSet();
     const Copy* before = state.copy_at(key.second, key.first);
     if (covered.empty() ||

@@ -108,6 +108,8 @@ class HolderWatch {
   [[nodiscard]] Uptime next_check();
   /// Notes whether it is in reach. True if it is no longer worth asking.
   bool is_gone(const Key& key, Contact& contact);
+  /// Far holders are also given what this device has inherited.
+  [[nodiscard]] LogStore::Logs logs_at(Copy::Kind kind) const;
   [[nodiscard]] bool holds_any(const Key& key) const;
   /// A holder frees only what this disk has freed, and does not want back. No more ranges than a request can
   /// list.
@@ -119,7 +121,7 @@ class HolderWatch {
   void ask_for_proof(const Key& key, const OpenedEntry& entry);
   void on_silence(const Key& key);
   void set_silences(const Key& key, int silences);
-  [[nodiscard]] bool can_reach(const Key& key, const Contact& contact) const;
+  [[nodiscard]] bool can_reach(const Key& key) const;
   void on_answer(const Key& key, const Statement& statement, bool inventory);
   /// True if the holder has lost entries that are still needed.
   bool note_holdings(const Key& key, const Statement& statement, bool inventory);

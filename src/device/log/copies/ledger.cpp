@@ -22,8 +22,10 @@ constexpr Nanos kLookEvery = 3 * kSecond;
 constexpr Nanos kListedFor = 12 * kSecond;
 /// While links are first being made, they come and go before any list names them.
 constexpr Nanos kLeastSilence = 40 * kSecond;
-/// A vehicle's entries have mostly reached the archives by then, which can say so before it counts as lost.
-constexpr Nanos kAskAfterAVehicle = kClearWithin * 3 / 5;
+/// The lead has this long to get a vehicle's entry out, which leaves the other holder time to.
+constexpr Nanos kLeadsChance = kClearWithin / 2;
+/// Both holders have this long before their vehicle sends it itself. On crowded air, so has the lead.
+constexpr Nanos kHoldersChance = 5 * kClearWithin / 2;
 
 bool is_archive(const Copy& copy) { return copy.kind >= Copy::Kind::archive; }
 
@@ -75,6 +77,7 @@ bool Ledger::needs_inventory(const LogId& log) const {
 }
 
 void Ledger::note_inventory(const LogId& log, std::span<const Copy> answers) {
+  if (is_dated(log)) dated_[log].asked = context_.now;
   const auto is_silent = [&](const Copy& copy) {
     return is_archive(copy) && find_copy(answers, copy) == nullptr;
   };
@@ -106,36 +109,87 @@ void Ledger::strike_out(const LogId& log, const std::function<bool(const Copy&)>
 }
 
 void Ledger::note_entries(const LogId& log) {
-  if (is_current(log))
-    births_[static_cast<std::size_t>(log.stream)].note(store_.state(log).end, context_.now);
+  if (is_current(log)) dated_[log].births.note(store_.state(log).end, context_.now);
+}
+
+void Ledger::note_handed_over(const Place& place, std::optional<DeviceId> lead) {
+  if (!store_.state(place.log).stored.contains(place.seq)) return;
+  Dated& dated = dated_[place.log];
+  dated.births.note(place.seq + 1, context_.now);
+  const RangeSet::Range one{place.seq, place.seq + 1};
+  for (auto& [other, places] : dated.led_by) places.remove(one);
+  if (lead && dated.led_by.size() < kMaxCopies) dated.led_by[*lead].add(one);
 }
 
 Uptime Ledger::birth_of(const LogId& log, Seq seq) const {
-  if (is_current(log)) return births_[static_cast<std::size_t>(log.stream)].of(seq, context_.now);
-  return duty_to(log) == Duty::heir ? absent_.at(log.device).since : started_ - kClearWithin;
+  if (is_dated(log)) return dated_.at(log).births.of(seq, context_.now);
+  if (is_current(log)) return context_.now;
+  return absent_.contains(log.device) ? absent_.at(log.device).since : started_ - kClearWithin;
 }
 
 Seq Ledger::first_since(const LogId& log, Uptime then) const {
-  return births_[static_cast<std::size_t>(log.stream)].first_since(then);
+  return is_dated(log) ? dated_.at(log).births.first_since(then) : 0;
 }
 
 Duty Ledger::duty_to(const LogId& log) const {
-  if (log.device == context_.self()) return Duty::issuer;
+  if (log.device == context_.self()) return context_.moves() ? Duty::vehicle : Duty::issuer;
+  if (context_.is_vehicle(log.device)) return store_.state(log).entrusted.empty() ? Duty::holder : Duty::heir;
   const auto found = absent_.find(log.device);
   return found != absent_.end() && found->second.lost ? Duty::heir : Duty::holder;
 }
 
-// A vehicle cannot ask those that it has left behind.
+bool Ledger::is_heard_of(DeviceId device) const {
+  return std::ranges::any_of(context_.peers(), [&](const RadioPeer& peer) {
+    return peer.device == device || net::contains(surroundings_.heard_by(peer.device), device);
+  });
+}
+
+// On crowded air the lead is more likely slow than false, and a second copy would slow it more.
+RangeSet Ledger::deferred(const LogId& log, Duty duty) const {
+  if (!is_dated(log) || !context_.is_vehicle(log.device) || log.stream != Stream::stamps) return {};
+  const Dated& dated = dated_.at(log);
+  const LogState& state = store_.state(log);
+  const auto since = [&](Uptime then) { return RangeSet(dated.births.first_since(then), state.end); };
+  const bool flows = archives_.flows();
+  const Nanos chance = duty == Duty::vehicle || archives_.is_crowded() ? kHoldersChance : kLeadsChance;
+  const RangeSet young =
+      since(flows ? std::min(context_.now - chance, dated.asked - kLeadsChance / 2) : context_.now - chance);
+  if (duty == Duty::vehicle) return young & (state.copied | held_once(state.copies, Copy::Kind::near));
+  RangeSet places = flows ? since(context_.now - kHandedOverIn) : RangeSet();
+  for (const auto& [lead, led] : dated.led_by) {
+    if (is_heard_of(lead)) places = places | (led & young);
+  }
+  return places;
+}
+
+bool Ledger::awaits_others(const LogId& log) const {
+  if (!is_dated(log) || !context_.is_vehicle(log.device) || log.stream != Stream::stamps) return false;
+  const Dated& dated = dated_.at(log);
+  const LogState& state = store_.state(log);
+  const bool own = log.device == context_.self();
+  const RangeSet unarchived = (own ? state.stored : state.entrusted & state.stored) - state.archived();
+  if (unarchived.empty()) return false;
+  // Each question waits longer than the last, as the entry grows older.
+  const Uptime born = dated.births.of(unarchived.first(), context_.now);
+  const Nanos chance = archives_.is_crowded() ? kHoldersChance : kLeadsChance + (own ? kHandedOverIn : 0);
+  const bool is_its_turn = !own && dated.asked > born && !assess(log).deferred.contains(unarchived.first());
+  return !is_its_turn && context_.now - born >= chance &&
+         context_.now - dated.asked >= std::min((context_.now - born) / 3, kGoneAfter);
+}
+
 bool Ledger::is_in_doubt(DeviceId far_holder) const {
   const auto found = audits_.find(far_holder);
-  if (found == audits_.end()) return !context_.is_vehicle(context_.self());
-  return found->second.silent || found->second.on_trial || found->second.failed;
+  return found == audits_.end() || found->second.silent || found->second.on_trial || found->second.failed;
 }
 
 Spread Ledger::spread(const LogId& log) const {
   const LogState& state = store_.state(log);
+  // A vehicle goes by its holders' words. Up to 0.6 it made far copies itself, which only a survey proved.
+  if (context_.moves())
+    return {surroundings_.trusts_survey() ? state.far : state.far - held_once(state.copies, Copy::Kind::far),
+            state.far};
   const auto counts = [&](const Copy& copy) {
-    return copy.kind != Copy::Kind::far || log.device != context_.self() || !is_in_doubt(copy.device);
+    return copy.kind != Copy::Kind::far || !is_in_doubt(copy.device);
   };
   return {topology_.spread(state, Topology::Apart::surely, counts),
           topology_.spread(state, Topology::Apart::probably)};
@@ -146,8 +200,9 @@ Assessment Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
   const Uptime recent_from = now - kWordLasts;
   const bool may_matter =
       duty != Duty::holder && !(state.stored - at_the_surface(state, recent_from)).empty();
-  Assessment need = meshtime::assess({state, log.stream, duty, may_matter ? spread(log) : Spread{},
-                                      recent_from, context_.is_small_mine(), context_.has_gateways()});
+  Assessment need =
+      meshtime::assess({state, log.stream, duty, may_matter ? spread(log) : Spread{}, recent_from,
+                        context_.is_small_mine(), context_.has_gateways(), deferred(log, duty)});
   invariant((need.unspread - need.exposed).empty(), "what is owed a copy is reported as exposed");
   invariant(need.unspread.empty() || need.first_owed <= need.unspread.first(),
             "holders answer for all that is owed a copy");
@@ -168,7 +223,7 @@ Ledger::Exposure Ledger::exposure(Uptime now, RangeSet Assessment::*which) const
     if (places.empty()) continue;
     all.entries += places.count();
     // An heir cannot tell how long an entry was exposed before its issuer was lost.
-    const Nanos before = duty == Duty::heir ? kClearWithin : 0;
+    const Nanos before = duty == Duty::heir && !is_dated(log) ? kClearWithin : 0;
     all.oldest = std::max(all.oldest, now - birth_of(log, places.first()) + before);
   }
   return all;
@@ -222,22 +277,24 @@ std::vector<const Copy*> Ledger::awaited_proofs(const Place& place) const {
   return copies;
 }
 
-// A link can fade, and a crowd choose other partners, but then the neighbours still hear it. Nothing tells a
-// vehicle that is destroyed from one that has driven on.
+// A link can fade, and a crowd choose other partners, but then the neighbours still hear it.
 bool Ledger::is_gone(DeviceId issuer, Nanos silence) const {
-  if (context_.is_vehicle(issuer)) return silence >= kClearWithin;
-  const auto hears_it = [&](const RadioPeer& peer) {
-    return net::contains(surroundings_.heard_by(peer.device), issuer);
-  };
   return silence >= kGoneAfter ||
          (silence >= kLeastSilence && surroundings_.knows_all() && surroundings_.knows_places() &&
-          !context_.peers().empty() && std::ranges::none_of(context_.peers(), hears_it));
+          !context_.peers().empty() && !is_heard_of(issuer));
 }
 
-void Ledger::tell_of(DeviceId issuer, const std::function<void(const LogId&)>& event) const {
-  for (const auto& [log, state] : store_.logs_of(issuer)) {
-    if (!state.entrusted.empty()) event(log);
+void Ledger::look_after(const LogId& log) {
+  const LogState& state = store_.state(log);
+  const RangeSet out = context_.is_small_mine() ? state.archived() : at_the_surface(state, kLongAgo);
+  if (!(state.entrusted & out).empty()) {
+    const RangeSet rest = state.entrusted - out;
+    store_.relieve(log, std::min(assess(log).first_owed, rest.empty() ? state.end : rest.first()), false);
   }
+  if (state.entrusted.empty() || is_dated(log)) return;
+  // It was signed for before this start.
+  dated_[log].births.note(state.end, started_ - kClearWithin);
+  events_.on_issuer_lost(log);
 }
 
 void Ledger::run() {
@@ -247,13 +304,13 @@ void Ledger::run() {
   look_at_ = context_.now + kLookEvery;
   const std::map<DeviceId, Absence> before = std::exchange(absent_, {});
   for (const auto& [log, state] : store_.logs()) {
-    const bool diskless = diskless_.contains(log.device);
-    if (state.entrusted.empty() || (context_.peer(log.device) != nullptr && !diskless)) continue;
-    // A vehicle that has driven on cannot say that its entries are clear, so the archives' word ends the
-    // duty.
-    const bool is_vehicle = context_.is_vehicle(log.device);
-    if (is_vehicle) store_.relieve(log, assess(log, Duty::heir, context_.now).first_owed, false);
     if (state.entrusted.empty()) continue;
+    if (context_.is_vehicle(log.device)) {
+      look_after(log);
+      continue;
+    }
+    const bool diskless = diskless_.contains(log.device);
+    if (context_.peer(log.device) != nullptr && !diskless) continue;
     const auto known = before.find(log.device);
     const Absence last =
         known == before.end() ? Absence{context_.now - kListedFor - kLookEvery} : known->second;
@@ -264,11 +321,11 @@ void Ledger::run() {
                            !(state.urgent & state.entrusted).empty();
     if (absence.lost) continue;
     absence.lost = diskless || has_alarm || is_gone(log.device, silence);
-    if (absence.lost)
-      tell_of(log.device, events_.on_issuer_lost);
-    else if (is_vehicle && silence >= kAskAfterAVehicle && !std::exchange(absence.is_noted, true))
-      tell_of(log.device, events_.on_issuer_absent);
+    for (const auto& [each, its] : store_.logs_of(log.device)) {
+      if (absence.lost && !its.entrusted.empty()) events_.on_issuer_lost(each);
+    }
   }
+  std::erase_if(dated_, [&](const auto& one) { return duty_to(one.first) == Duty::holder; });
 }
 
 }  // namespace meshtime

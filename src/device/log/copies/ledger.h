@@ -1,6 +1,7 @@
 // What other devices have said of the copies that they hold, and when. It sends nothing.
 #pragma once
 
+#include "device/log/copies/archives.h"
 #include "device/log/copies/assess.h"
 #include "device/log/copies/births.h"
 #include "device/log/copies/topology.h"
@@ -9,6 +10,12 @@
 #include "device/net/advert.h"
 
 namespace meshtime {
+
+/// Which of the holders of a vehicle's entry sends it on first. The choice must not change between entries,
+/// or no batch would form.
+inline DeviceId lead_among(std::span<const DeviceId> holders, DeviceId vehicle) {
+  return std::ranges::min(holders, {}, [&](DeviceId one) { return mix(one * 65'536ULL + vehicle); });
+}
 
 /// The statements themselves are the store's `Copy`s. This dates them, and strikes out those that are
 /// refuted, which makes their entries owed again. Every conclusion is drawn afresh by `assess`.
@@ -19,6 +26,9 @@ class Ledger {
   /// A client is told that a stamp is clear only on words as fresh as these.
   static constexpr Nanos kArchiveWordIsFresh = 25 * kSecond;
   static constexpr Nanos kProofIsFresh = 2 * kSecond;
+
+  /// A vehicle gives the lead the other holder's receipt within this.
+  static constexpr Nanos kHandedOverIn = 4 * kSecond;
 
   /// What came of asking a far holder. It may lie, or lose its disk.
   struct Audit {
@@ -34,18 +44,17 @@ class Ledger {
     Nanos oldest = 0;
   };
   struct Events {
-    /// This device has signed for entries of the log, and may soon have to answer for them.
-    std::function<void(const LogId&)> on_issuer_absent;
-    /// It does now.
+    /// This device now answers for entries of the log that it signed for some time ago.
     std::function<void(const LogId&)> on_issuer_lost;
   };
 
   Ledger(Context& context, LogStore& store, const net::Surroundings& surroundings, const Topology& topology,
-         Events events)
+         const Archives& archives, Events events)
       : context_(context),
         store_(store),
         surroundings_(surroundings),
         topology_(topology),
+        archives_(archives),
         events_(std::move(events)) {}
 
   /// A round renews all that was said on its gateway's cable in the same edition. A new edition puts the last
@@ -63,6 +72,8 @@ class Ledger {
   }
   /// The log may have grown.
   void note_entries(const LogId& log);
+  /// A vehicle has left an entry here, which is this device's to send on unless another `lead`s.
+  void note_handed_over(const Place& place, std::optional<DeviceId> lead);
   /// Finds the issuers that have gone. Being wrong costs only air. Called at least once for each beacon.
   void run();
 
@@ -72,13 +83,20 @@ class Ledger {
   /// For a gateway. The first report after a silence goes before the archives can have been asked, so it
   /// takes their old words.
   [[nodiscard]] Exposure exposure_to_report() const;
+  /// The places whose far copies this device has proved.
+  [[nodiscard]] RangeSet proven_spread(const LogId& log) const { return spread(log).proven; }
+  /// Whether it has seen the log's entries come, and so knows their ages.
+  [[nodiscard]] bool is_dated(const LogId& log) const { return dated_.contains(log); }
   /// Nothing says how old an entry of another start is, so it is taken to be overdue.
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
-  /// The first entry of a log of this start that is no older.
+  /// The first entry of a dated log that is no older.
   [[nodiscard]] Seq first_since(const LogId& log, Uptime then) const;
   /// Whether an entry on this disk rests on an archive whose word has lapsed, or whose own rounds have
   /// stopped.
   [[nodiscard]] bool needs_inventory(const LogId& log) const;
+
+  /// Whether it is time to learn if others have got a vehicle's entries to the archives.
+  [[nodiscard]] bool awaits_others(const LogId& log) const;
 
   /// What a client is told. Absent if this device cannot tell: a word is not fresh, or is only one gateway's.
   [[nodiscard]] std::optional<bool> is_clear(const Place& place) const;
@@ -96,13 +114,22 @@ class Ledger {
   };
   struct Absence {
     Uptime since;
-    bool is_noted = false;
     bool lost = false;
+  };
+  /// A log of this start, or a vehicle's that this device has signed for.
+  struct Dated {
+    Births births;
+    std::map<DeviceId, RangeSet> led_by;
+    Uptime asked = kLongAgo;  ///< When the archives last said what they have of it.
   };
 
   [[nodiscard]] Assessment assess(const LogId& log, Duty duty, Uptime now) const;
   [[nodiscard]] Exposure exposure(Uptime now, RangeSet Assessment::*which) const;
   [[nodiscard]] Spread spread(const LogId& log) const;
+  [[nodiscard]] RangeSet deferred(const LogId& log, Duty duty) const;
+  [[nodiscard]] bool is_heard_of(DeviceId device) const;
+  /// Ends the duty to what the archives have of a vehicle's log.
+  void look_after(const LogId& log);
   [[nodiscard]] bool is_in_doubt(DeviceId far_holder) const;
   [[nodiscard]] bool has_lapsed(const Copy& copy, const LogState& state) const;
   /// It no longer counts for the entries that can be sent to another.
@@ -115,12 +142,12 @@ class Ledger {
   [[nodiscard]] std::vector<const Copy*> far_copies(const Place& place) const;
   [[nodiscard]] bool has_proven(const Copy& far, const LogId& log, Nanos within) const;
   [[nodiscard]] bool is_gone(DeviceId issuer, Nanos silence) const;
-  void tell_of(DeviceId issuer, const std::function<void(const LogId&)>& event) const;
 
   Context& context_;
   LogStore& store_;
   const net::Surroundings& surroundings_;
   const Topology& topology_;
+  const Archives& archives_;
   Events events_;
   std::map<DeviceId, Gateway> gateways_;
   Uptime round_at_ = kLongAgo;
@@ -128,7 +155,7 @@ class Ledger {
   std::map<DeviceId, Audit> audits_;
   std::map<DeviceId, Absence> absent_;
   std::set<DeviceId> diskless_;
-  std::array<Births, 2> births_;  ///< Of this start's logs, by stream.
+  std::map<LogId, Dated> dated_;
   Uptime started_ = context_.now;
   Uptime look_at_;
   Uptime woke_at_ = context_.now;

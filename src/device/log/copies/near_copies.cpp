@@ -223,15 +223,18 @@ bool NearCopies::advance(Flights::iterator flight) {
   if (const Uptime until = listen_until(*flight); context_.now < until) next.no_later_than(until);
   look_at_.no_later_than(next);
   const auto cost = [&](const RadioPeer* peer) { return cost_of(*flight, *peer, hoped); };
+  const std::size_t asked_before = hoped.size();
   while (hoped.size() < wanted && !left.empty()) {
     const auto best = std::ranges::min_element(left, {}, cost);
-    ask(flight, hoped.emplace_back((*best)->device));
+    hoped.push_back((*best)->device);
     left.erase(best);
   }
+  for (const DeviceId holder : std::span(hoped).subspan(asked_before))
+    ask(flight, holder, lead_among(hoped, context_.self()));
   return true;
 }
 
-void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
+void NearCopies::ask(Flights::iterator flight, DeviceId holder, DeviceId lead) {
   auto asked = std::ranges::find(flight->asks, holder, &Ask::holder);
   if (asked == flight->asks.end()) asked = flight->asks.insert(asked, {holder});
   if (!flight->first_ask) flight->first_ask = context_.now;
@@ -246,7 +249,8 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
        .log = flight->open.parcel.log,
        .request = {.wants_receipt = true,
                    .archived = flight->archived,
-                   .clear_before = is_current && clear <= record_of(holder).told ? 0 : clear},
+                   .clear_before = is_current && clear <= record_of(holder).told ? 0 : clear,
+                   .lead = context_.moves() && lead != holder ? std::optional(lead) : std::nullopt},
        .patience = std::max(kAskLasts, 3 * patience(*flight))},
       [this, flight, holder, told = is_current ? clear : 0](const Replicator::Outcome& outcome) {
         on_outcome(*flight, holder, outcome);

@@ -106,7 +106,7 @@ class NearCopies {
   /// Of asking this neighbour beside those that are hoped for.
   double cost_of(const Flight& flight, const RadioPeer& peer, const std::vector<DeviceId>& hoped);
   bool is_mute(const Flight& flight, DeviceId holder);
-  void ask(Flights::iterator flight, DeviceId holder);
+  void ask(Flights::iterator flight, DeviceId holder, DeviceId lead);
   void on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome);
   /// A holder whose clock has failed still signs, and is flagged only later.
   void judge_witnesses(Flight& flight);

@@ -41,7 +41,8 @@ Terrain Sender::terrain() const {
 
 LogStanding Sender::standing_of(const LogId& log) const {
   Assessment need = ledger_.assess(log);
-  RangeSet hemmed_in = need.unspread.empty() ? RangeSet() : topology_.hemmed_in(need.state, need.unspread);
+  RangeSet hemmed_in =
+      need.unspread.empty() || context_.moves() ? RangeSet() : topology_.hemmed_in(need.state, need.unspread);
   return {std::move(need), std::move(hemmed_in)};
 }
 
@@ -74,15 +75,6 @@ bool Sender::is_delivered(const LogId& log, Seq seq) const {
          std::ranges::all_of(archives_.lacking(state, state.urgent & RangeSet(seq, seq + 1)), has_failed);
 }
 
-void Sender::on_roster() {
-  for (const auto& [log, state] : store_.logs()) {
-    const RangeSet refuted = topology_.refuted(state);
-    if (refuted.empty()) continue;
-    store_.note_far(log, refuted, false);
-    wake(log);
-  }
-}
-
 void Sender::wake(const LogId& log) {
   indebted_.try_emplace(log);
   look_at_ = context_.now;
@@ -90,9 +82,11 @@ void Sender::wake(const LogId& log) {
 
 void Sender::wake() {
   const bool is_new = archives_.steady_for() == 0;
-  for (const auto& [log, state] : store_.own_logs())
+  for (const auto& [log, state] : store_.logs()) {
+    if (ledger_.duty_to(log) == Duty::holder) continue;
     indebted_[log].alarms.wait_only_for(
         is_new || state.urgent.empty() ? RangeSet() : replicator_.in_flight(log, Way::inward));
+  }
   look_at_ = context_.now;
 }
 
@@ -135,7 +129,6 @@ void Sender::consider_logs_of(DeviceId issuer, const Terrain& around, Agenda& ag
 void Sender::run() {
   far_.run();
   if (topology_.take_change()) {
-    on_roster();
     for (const auto& [log, state] : store_.logs()) {
       if (std::ranges::count(state.copies, Copy::Kind::far, &Copy::kind) > 0) wake(log);
     }
@@ -175,8 +168,10 @@ bool Sender::consider(const LogId& log, Gates& gates, const Terrain& around, Age
   }
   const LogStanding stands = standing_of(log);
   look_at_.no_later_than(gates.alarms.review(stands.state, context_.now));
-  bool any = !stands.hemmed_in.empty();
-  if (any) {
+  bool any = !stands.hemmed_in.empty() || !stands.state.unwritten.empty() ||
+             !(stands.deferred - stands.archived).empty();
+  if (any && !stands.own) look_at_.no_later_than(context_.now + kSecond);
+  if (!stands.hemmed_in.empty()) {
     const bool pressing = !around.gateway_flows && !(stands.hemmed_in - stands.archived).empty();
     if (around.spare || pressing) look_at_.no_later_than(far_.explore(pressing));
     // A neighbour's new list can open a way.
@@ -185,12 +180,17 @@ bool Sender::consider(const LogId& log, Gates& gates, const Terrain& around, Age
   Debts owed = debts(stands);
   for (std::size_t i = 0; i < kCopyRuleCount; ++i) {
     const To to = kCopyRules[i].to;
-    if (owed[i].empty() || (to != To::far_holder && stands.own && !watch_.has_heard_a_gateway()) ||
+    if (owed[i].empty() ||
+        (to == To::far_holder ? context_.moves() : stands.own && !watch_.has_heard_a_gateway()) ||
         (to == To::second_archive && archives_.second_for(stands.state, owed[i]) == nullptr))
       continue;
     any = true;
     RangeSet places = due(log, i, std::move(owed[i]), gates, around);
-    if (!places.empty() && (!agenda[i] || (is_current(log) && !is_current(agenda[i]->log))))
+    // The oldest goes first, of those that can still be in time.
+    const auto rank = [&](const LogId& one, const RangeSet& its) {
+      return std::pair(!ledger_.is_dated(one), ledger_.birth_of(one, its.first()));
+    };
+    if (!places.empty() && (!agenda[i] || rank(log, places) < rank(agenda[i]->log, agenda[i]->places)))
       agenda[i] = {log, std::move(places)};
   }
   return any;
@@ -200,15 +200,17 @@ RangeSet Sender::due(const LogId& log, std::size_t index, RangeSet places, Gates
                      const Terrain& around) {
   const CopyRule& rule = kCopyRules[index];
   const bool own = log.device == context_.self();
+  const bool is_dated = ledger_.is_dated(log);
   const bool upload = rule.to != To::far_holder;
   if (!around.spare || !own) look_at_.no_later_than(context_.now + kLookForAWayEvery);
   if (rule.priority != Priority::alarms)
     places = places - replicator_.in_flight(log, upload ? Way::inward : Way::away);
-  places = ripe(log, places, own || !upload ? rule.gathering(around) : Gathering{}, gates.by_rule[index]);
+  places = ripe(log, places, own || is_dated || !upload ? rule.gathering(around) : Gathering{},
+                gates.by_rule[index]);
   if (rule.to == To::each_gateway) return due_alarms(log, std::move(places), gates.alarms);
   // An heir first learns whether the archives have its entries, as they mostly do.
   if (!upload) {
-    if (!own && around.gateway_flows && !watch_.takes_at(log, false).is_set()) return {};
+    if (!own && !is_dated && around.gateway_flows && !watch_.takes_at(log, false).is_set()) return {};
     if (!is_current(log) || places.empty()) return places;
     // An archive that is struck out leaves a whole history to be copied, which must not hold up new entries.
     const RangeSet recent = places - RangeSet(0, ledger_.first_since(log, context_.now - 2 * kClearWithin));
@@ -216,8 +218,7 @@ RangeSet Sender::due(const LogId& log, std::size_t index, RangeSet places, Gates
     return first_in_line(recent, store_.state(log).end);
   }
   // No answer of an archive's could make this start's exposed entries less pressing.
-  const Deadline from =
-      watch_.takes_at(log, rule.priority < (is_current(log) ? Priority::bulk : Priority::exposed));
+  const Deadline from = watch_.takes_at(log, rule.priority < (is_dated ? Priority::bulk : Priority::exposed));
   if (places.empty() || from.due(context_.now)) return first_in_line(places, store_.state(log).end);
   look_at_.no_later_than(from);
   return {};
@@ -292,7 +293,7 @@ void Sender::pay_far(const CopyRule& rule, const Debt& debt) {
   const LogState& state = store_.state(debt.log);
   const Terrain around = terrain();
   if (!surroundings_.knows_places() ||
-      (rule.priority < Priority::bulk && is_current(debt.log) && is_better_uploaded(around)))
+      (rule.priority < Priority::bulk && ledger_.is_dated(debt.log) && is_better_uploaded(around)))
     return look_at_.no_later_than(context_.now + kLookForAWayEvery);
   Replicator::Job job = job_for(rule, debt, bytes);
   // If the entries behind these are buried, a checkpoint shows that they existed.
@@ -343,7 +344,7 @@ void Sender::pay_archive(const CopyRule& rule, const Debt& whole) {
   // One entry shows as well as many whether a way has opened again.
   if (archives_.progress().failures() > 0 && !archives_.flows()) job.bytes = 1;
   const std::optional<DeviceId> inward = archives_.first_relay();
-  if (inward && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
+  if (inward && !context_.moves() && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
       !(debt.places - topology_.spread(state, Topology::Apart::probably) -
         replicator_.in_flight(debt.log, Way::away))
            .empty())

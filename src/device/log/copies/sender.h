@@ -30,8 +30,6 @@ class Sender {
   void wake(const LogId& log);
   /// Any of the device's own may.
   void wake();
-  /// The roster has changed, or the store has opened. Far copies are judged again by the survey.
-  void on_roster();
   /// Ways that failed or ended short may now lead on.
   void on_opening();
   /// Others' records are passing on their way to a gateway, and one message costs less than two.

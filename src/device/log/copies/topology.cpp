@@ -50,7 +50,8 @@ RangeSet held_afar_by(const LogState& state, DeviceId device) {
 
 bool Topology::hears(DeviceId device) const {
   const RadioPeer* peer = context_.peer(device);
-  return peer != nullptr && (!moves() || context_.now - peer->heard < 4 * context_.air.beacon_period());
+  return peer != nullptr &&
+         (!context_.moves() || context_.now - peer->heard < 4 * context_.air.beacon_period());
 }
 
 const net::TunnelMap::Lists& Topology::lists_of(const Walk& walk) const {
@@ -86,23 +87,18 @@ Apart Topology::apart(DeviceId one, DeviceId other) const {
   return lists_of(fall).whole_at >= lists_count_from() ? Apart::surely : Apart::probably;
 }
 
-// A neighbour that is not heard proves nothing, and is made up for once it would have been found. A vehicle
-// leaves its neighbours behind as a matter of course.
+// A neighbour that is not heard proves nothing, and is made up for once it would have been found.
 bool Topology::is_there(const Copy& copy, Apart least) const {
   if (copy.kind > Copy::Kind::far || context_.is_vehicle(copy.device)) return false;
-  return is_far(copy) || moves() || context_.peer(copy.device) != nullptr ||
+  return is_far(copy) || context_.peer(copy.device) != nullptr ||
          (least < Apart::surely && !surroundings_.knows_all());
 }
 
 // Nothing checks that a neighbour has kept its copy, so it may only make up for the map's doubt.
 bool Topology::may_pair(const Copy& copy, DeviceId far) const {
-  if (is_far(copy) || moves() || !map_.places(context_.self())) return true;
+  if (is_far(copy) || !map_.places(context_.self())) return true;
   const Stop* stop = known_fall_around(context_.self()).find(far);
   return stop == nullptr || stop->distance >= kDevicesInAFall;
-}
-
-bool Topology::shows_all_around(DeviceId device) const {
-  return map_.places(device) && lists_of(known_fall_around(device)).are_known;
 }
 
 RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
@@ -113,10 +109,9 @@ RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
   RangeSet places;
   for (const Copy& far : state.copies) {
     if (!is_far(far) || !is_counted(far)) continue;
-    const Apart own = moves() ? Apart::unknown : apart(context_.self(), far.device);
+    const Apart own = apart(context_.self(), far.device);
     // Where the map does not say, the relays' reckoning must do.
-    const bool is_reckoned = least < Apart::surely && far.short_by == 0 &&
-                             (moves() ? !shows_all_around(far.device) : own == Apart::unknown);
+    const bool is_reckoned = least < Apart::surely && far.short_by == 0 && own == Apart::unknown;
     if (own >= least || is_reckoned) places = places | far.held;
     for (const Copy& other : state.copies) {
       if (&other == &far || !is_counted(other)) continue;
@@ -130,40 +125,21 @@ RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
 
 RangeSet Topology::spread(const LogState& state, Apart least,
                           const std::function<bool(const Copy&)>& counts) const {
-  if (!moves()) {
-    // Those that were never owed a far copy have none.
-    const RangeSet unowed =
-        state.far.empty() ? RangeSet() : state.far - held_once(state.copies, Copy::Kind::far);
-    return spread_among_holders(state, least, counts) | unowed;
-  }
-  RangeSet places = state.far;
-  for (const Copy& copy : state.copies) {
-    if (least < Apart::surely || !is_far(copy)) continue;
-    const bool is_surveyed =
-        surroundings_.trusts_survey() &&
-        std::ranges::all_of(copy.way, [&](DeviceId one) { return map_.is_surveyed(one); });
-    if (!is_surveyed || (counts && !counts(copy))) places = places - copy.held;
-  }
-  return places;
-}
-
-RangeSet Topology::refuted(const LogState& state) const {
-  RangeSet places;
-  for (const Copy& copy : state.copies) {
-    if (moves() && is_far(copy) && copy.short_by == 0 && shows_all_around(copy.device))
-      places = places | (copy.held & state.far & state.stored);
-  }
-  return places.empty() ? places : places - spread_among_holders(state, Apart::probably);
+  // Those that were never owed a far copy have none.
+  const RangeSet unowed =
+      state.far.empty() ? RangeSet() : state.far - held_once(state.copies, Copy::Kind::far);
+  return spread_among_holders(state, least, counts) | unowed;
 }
 
 bool Topology::take_change() {
   std::uint64_t seen = 2 * map_.edition() + (surroundings_.knows_all() ? 1 : 0);
-  for (const RadioPeer& peer : context_.peers()) seen += moves() || peer.vehicle ? 0 : mix(peer.device + 1);
+  for (const RadioPeer& peer : context_.peers())
+    seen += context_.moves() || peer.vehicle ? 0 : mix(peer.device + 1);
   return std::exchange(seen_, seen) != seen;
 }
 
 DeviceId Topology::start() const {
-  if (!moves() && map_.places(context_.self())) return context_.self();
+  if (map_.places(context_.self())) return context_.self();
   if (reach_ && hears(reach_->walk.stops[0].device) && reach_->walk.stops.size() > 1)
     return reach_->walk.stops[0].device;
   const RadioPeer* latest = nullptr;
@@ -258,16 +234,13 @@ void Topology::add_rivals(Reach& reach) const {
 
 // In one tunnel, a neighbour on the other side is margin enough.
 std::size_t Topology::onward(DeviceId first_hop) const {
-  const std::size_t margin = moves() ? kHop + kHop / 2 : surroundings_.behind(first_hop) ? 0 : kHop / 2;
+  const std::size_t margin = surroundings_.behind(first_hop) ? 0 : kHop / 2;
   return kDevicesInAFall + std::max(margin, std::min(reach().walk.doubt, kHop));
 }
 
 // It counts only where the map says nothing. A loop makes the way that relays find longer than the distance.
-std::size_t Topology::short_by(const net::Heading& heading, const net::Path& way,
-                               std::size_t reckoned) const {
-  const bool is_short = heading.follows_a_route()
-                            ? moves() || way.back() != heading.ahead.back() || !has_room()
-                            : moves() && apart(way.front(), way.back()) == Apart::no;
+std::size_t Topology::short_by(const net::Heading& heading, DeviceId end, std::size_t reckoned) const {
+  const bool is_short = heading.follows_a_route() && (end != heading.ahead.back() || !has_room());
   return is_short ? kDevicesInAFall : reckoned;
 }
 
@@ -281,8 +254,7 @@ std::vector<std::pair<DeviceId, RangeSet>> Topology::sides(const LogState& state
     sides.emplace_back(*second, RangeSet());
   for (auto& [hop, gone] : sides) {
     for (const Copy& copy : state.copies) {
-      if (is_far(copy) && copy.way.size() > (moves() ? 1U : 0U) &&
-          !surroundings_.are_opposite(hop, copy.way[0]))
+      if (is_far(copy) && !copy.way.empty() && !surroundings_.are_opposite(hop, copy.way[0]))
         gone = gone | copy.held;
     }
     // Round a loop both may lead to one holder, whose copy names only the last.
@@ -316,7 +288,7 @@ RangeSet Topology::hemmed_in(const LogState& state, const RangeSet& places) cons
 
 std::vector<Copy> Topology::holders(const LogState& state, const RangeSet& places) const {
   std::vector<Copy> all;
-  if (!moves() && map_.places(context_.self())) all.push_back({context_.self(), Copy::Kind::far, places});
+  if (map_.places(context_.self())) all.push_back({context_.self(), Copy::Kind::far, places});
   for (const Copy& copy : state.copies) {
     if (RangeSet held = copy.held & places;
         !held.empty() && is_there(copy, Apart::surely) && map_.places(copy.device))
@@ -381,19 +353,8 @@ std::optional<std::pair<DeviceId, RangeSet>> Topology::cheapest(const LogState& 
 std::optional<Topology::Leg> Topology::unmapped_leg(const LogState& state, const RangeSet& places,
                                                     std::optional<DeviceId> inward) const {
   for (const auto& [hop, gone] : sides(state, inward)) {
-    Leg leg{.places = places - gone};
-    if (leg.places.empty()) continue;
-    leg.heading = {Rule::away, {hop}, 0, onward(hop), {lane_}};
-    if (!moves()) return leg;
-    // A vehicle may drive up to its far holder, so the entries must be where the way begins too.
-    RangeSet here;
-    for (const Copy& copy : state.copies) {
-      if (hears(copy.device) && is_there(copy, Apart::surely)) here = here | copy.held;
-    }
-    const bool is_here = here.contains(leg.places.first());
-    leg.places = is_here ? leg.places & here : leg.places - here;
-    is_here ? void(leg.heading.ahead = surroundings_.onward_from(hop, lane_)) : void(leg.heading.onward = 0);
-    return leg;
+    if (RangeSet rest = places - gone; !rest.empty())
+      return Leg{{Rule::away, {hop}, 0, onward(hop), {lane_}}, std::move(rest)};
   }
   return std::nullopt;
 }
@@ -402,6 +363,13 @@ net::Heading Topology::route(const Walk& walk, const Stop& to) const {
   net::Path path = walk.path_to(to);
   if (walk.stops[0].device != context_.self()) path.insert(path.begin(), walk.stops[0].device);
   return {.rule = Rule::away, .ahead = std::move(path), .lane = {lane_}};
+}
+
+std::optional<net::Heading> Topology::route_to(DeviceId device) const {
+  if (hears(device)) return net::Heading::to(device);
+  const Walk walk = map_.walk(start(), kUsualRoute);
+  const Stop* stop = walk.find(device);
+  return stop == nullptr ? std::nullopt : std::optional(route(walk, *stop));
 }
 
 std::optional<Topology::Leg> Topology::next_leg(const LogState& state, const RangeSet& places,

@@ -28,14 +28,12 @@ class Topology {
   /// Whether they lie further apart than one fall reaches.
   [[nodiscard]] Apart apart(DeviceId one, DeviceId other) const;
   /// The places that two fixed devices have which lie at least so far apart. It counts this device, and those
-  /// of the copies that `counts`. Of a vehicle's holders, it asks only what it concluded as they answered.
+  /// of the copies that `counts`.
   [[nodiscard]] RangeSet spread(const LogState& state, Apart least,
                                 const std::function<bool(const Copy&)>& counts = {}) const;
   /// The same for the holders that are listed, whoever asks.
   [[nodiscard]] RangeSet spread_among_holders(const LogState& state, Apart least,
                                               const std::function<bool(const Copy&)>& counts = {}) const;
-  /// The places that a vehicle sent far by the relays' reckoning, and that the map puts within one fall.
-  [[nodiscard]] RangeSet refuted(const LogState& state) const;
 
   /// Whether the map or the neighbours have changed since the last call, so that places may be owed again.
   bool take_change();
@@ -45,11 +43,12 @@ class Topology {
   /// The cheapest way that does some of the places good. Absent if all are hemmed in. Uploads begin at
   /// `inward`, so that side costs more.
   std::optional<Leg> next_leg(const LogState& state, const RangeSet& places, std::optional<DeviceId> inward);
+  /// Absent if the map shows none.
+  [[nodiscard]] std::optional<net::Heading> route_to(DeviceId device) const;
   /// How far relays are to reckon, on a way that they find. It allows for their errors.
   [[nodiscard]] std::size_t onward(DeviceId first_hop) const;
   /// For the `Copy` at the end of a way, whose relays `reckoned` that it should have led so much further.
-  [[nodiscard]] std::size_t short_by(const net::Heading& heading, const net::Path& way,
-                                     std::size_t reckoned) const;
+  [[nodiscard]] std::size_t short_by(const net::Heading& heading, DeviceId end, std::size_t reckoned) const;
 
   /// Where a request has ended, and how much further the relays should have taken it.
   void note_end(const net::Heading& heading, DeviceId end, std::size_t short_by);
@@ -99,10 +98,8 @@ class Topology {
     Walk walk;  ///< To all that one fall could take together with its start.
   };
 
-  [[nodiscard]] bool moves() const { return context_.is_vehicle(context_.self()); }
   [[nodiscard]] bool hears(DeviceId device) const;
   [[nodiscard]] bool is_there(const Copy& copy, Apart least) const;
-  [[nodiscard]] bool shows_all_around(DeviceId device) const;
   [[nodiscard]] bool may_pair(const Copy& copy, DeviceId far) const;
   [[nodiscard]] const net::TunnelMap::Lists& lists_of(const Walk& walk) const;
   /// Lists that were learned before this prove nothing.

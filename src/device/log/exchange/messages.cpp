@@ -10,11 +10,11 @@ namespace {
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
                    kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192,
-                   kOwedAgain = 16384;
+                   kOwedAgain = 16384, kHasLead = 32768;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
-                   kSaysMore = 2048;
+                   kSaysMore = 2048, kHasSpread = 4096;
 constexpr std::size_t kMaxMacs = 3;
 
 void write_short_log(Writer& out, const LogId& log) {
@@ -85,10 +85,10 @@ Bytes encode_request(const Request& request) {
   out.varint((request.clear_before > 0 ? kHasClear : 0) | (request.compared.empty() ? 0 : kCompares) |
              (request.disk_dead ? kDiskDead : 0) | (request.owed_again ? kOwedAgain : 0) |
              (request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
-             (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
-             (request.wants_receipt ? kWantsReceipt : 0) | (request.everywhere ? kEverywhere : 0) |
-             (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
-             (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+             (request.lead ? kHasLead : 0) | (request.log ? kHasLog : 0) |
+             (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
+             (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
+             (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
              (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
@@ -103,6 +103,7 @@ Bytes encode_request(const Request& request) {
   }
   if (!request.compared.empty()) request.compared.write(out);
   if (request.clear_before > 0) out.varint(request.clear_before);
+  if (request.lead) out.varint(*request.lead);
   out.raw(request.entries);
   return out.take();
 }
@@ -131,6 +132,7 @@ std::optional<Request> decode_request(ByteView bytes) {
   }
   if ((flags & kCompares) != 0) request.compared = RangeSet::read(in) & RangeSet(request.span);
   if ((flags & kHasClear) != 0) request.clear_before = in.varint(kMaxSeq + 1);
+  if ((flags & kHasLead) != 0) request.lead = net::read_device(in);
   if ((flags & kAsksMore) != 0) in.sized();
   request.entries = copy_of(in.rest());
   return in.ok() ? std::optional(std::move(request)) : std::nullopt;
@@ -174,7 +176,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
               (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0) |
-              (statement.later.empty() ? 0 : kSaysMore));
+              (statement.later.empty() ? 0 : kSaysMore) | (statement.spread.empty() ? 0 : kHasSpread));
   if (cut) {
     said.varint(statement.from.seq);
     said.varint(statement.until ? statement.until->seq + 1 : 0);
@@ -193,6 +195,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
     holding.thin.write(said);
   }
   if (retired) statement.logs[0].retired.write(said);
+  if (!statement.spread.empty()) statement.spread.write(said);
   if (!statement.later.empty()) said.sized(statement.later);
   out.raw(said.view());
   for (const PublicKey& key : keys) out.word(macs.make(key, covered(challenge, said.view())).value_or(0));
@@ -228,6 +231,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
     statement.logs[0].retired = RangeSet::read(in) & statement.logs[0].held;
     statement.logs[0].retired_confirmed = (flags & kRetiredConfirmed) != 0;
   }
+  if ((flags & kHasSpread) != 0) statement.spread = RangeSet::read(in);
   if ((flags & kSaysMore) != 0) statement.later = copy_of(in.sized());
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;

@@ -48,6 +48,8 @@ struct Request {
   Seq clear_before = 0;
   /// It takes back what it has said of the later ones.
   bool owed_again = false;
+  /// From a vehicle: this other holder is the first to send the entry on.
+  std::optional<DeviceId> lead;
   Bytes entries;  ///< See device/log/exchange/batch.h.
 };
 
@@ -72,6 +74,7 @@ struct Statement {
   bool made_room = false;              ///< It has lately erased archived copies to make room.
   std::optional<Nanos> known_for;      ///< In whole seconds, and at most `kLongestAcquaintance`.
   std::optional<std::uint64_t> proof;  ///< See `proof_of`.
+  RangeSet spread;                     ///< For a vehicle: the places that it has proved to be beyond a fall.
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;

@@ -706,9 +706,9 @@ void LogStore::owe_archives(const LogId& log, const RangeSet& places) {
   });
 }
 
-void LogStore::note_far(const LogId& log, const RangeSet& places, bool are_far) {
-  update(log,
-         [&](LogState& changed) { changed.far = are_far ? changed.far | places : changed.far - places; });
+void LogStore::note_far(const LogId& log, const RangeSet& places) {
+  if (!(places - state(log).far).empty())
+    update(log, [&](LogState& changed) { changed.far = changed.far | places; });
 }
 
 void LogStore::end_urgency(const LogId& log, const RangeSet& places) {

@@ -119,7 +119,7 @@ class LogStore {
   void forget_holders(const LogId& log, const RangeSet& places);
   /// These are owed to an archive again, whatever it says that it has.
   void owe_archives(const LogId& log, const RangeSet& places);
-  void note_far(const LogId& log, const RangeSet& places, bool are_far = true);
+  void note_far(const LogId& log, const RangeSet& places);
   /// No gateway in reach lacks these alarms.
   void end_urgency(const LogId& log, const RangeSet& places);
   void note_past_ration(const LogId& log, Seq seq);
