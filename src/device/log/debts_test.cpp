@@ -327,7 +327,8 @@ TEST(FarDebt, AVehiclesClearStampHasFixedCopiesAFallApartWhereverItWasSentFrom) 
     const StampResult issued = mesh.await(mesh.stamp(40));
     place = sends_from;
     mesh.run(kClearWithin);
-    ASSERT_EQ(mesh.get(40, issued.id).clear, true) << sends_from;
+    ASSERT_EQ(mesh.report(40).exposed, 0U) << sends_from;
+    EXPECT_NE(mesh.get(40, issued.id).clear, false) << sends_from;
     const std::vector<DeviceId> holders = mesh.holders_of(issued);
     EXPECT_GE(holders[holders.size() - 2] - holders[0], 20U) << sends_from;
   }

@@ -1,0 +1,112 @@
+// A vehicle's holders get its entries out, and somebody says so for as long as they have not.
+#include "device/log/copies/hand_over.h"
+
+#include <gtest/gtest.h>
+
+#include "device/log/test_mesh.h"
+
+namespace meshtime {
+namespace {
+
+constexpr DeviceId kVehicle = 44;
+
+/// A surveyed tunnel, along which the vehicle drives to and fro, past a device every six seconds.
+struct Road : LogMesh {
+  Road(std::uint64_t seed, const std::set<DeviceId>& gateways)
+      : LogMesh(kVehicle + 1, seed, gateways, 0, {kVehicle}) {
+    is_parted = [this](DeviceId a, DeviceId b) { return std::abs(place_of(a) - place_of(b)) > 4; };
+    range = kMaxDevices;
+    survey();
+    run(kClearWithin);
+  }
+
+  [[nodiscard]] int place_of(DeviceId device) const {
+    const auto lap = static_cast<int>(now / (6 * kSecond) % 60);
+    return device == kVehicle ? 7 + std::min(lap, 60 - lap) : static_cast<int>(device);
+  }
+  [[nodiscard]] std::vector<DeviceId> live_holders(const StampResult& issued) const {
+    std::vector<DeviceId> holders = holders_of(issued);
+    std::erase_if(holders, [&](DeviceId device) { return !nodes[device].log; });
+    return holders;
+  }
+  [[nodiscard]] bool is_clear(const StampResult& issued) const {
+    std::vector<DeviceId> holders = live_holders(issued);
+    std::erase(holders, kVehicle);
+    const auto has_it = [&](const Node& node) { return archived(node.device, {issued}) > 0; };
+    return std::ranges::count_if(nodes, has_it) > 1 ||
+           (!holders.empty() && holders.back() - holders.front() >= kDevicesInAFall);
+  }
+  [[nodiscard]] bool is_reported(const StampResult& issued) const {
+    return std::ranges::any_of(live_holders(issued), [&](DeviceId one) { return report(one).exposed > 0; });
+  }
+};
+
+class DrawnFaults : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(DrawnFaults, OfAVehicleAndItsHoldersLeaveNoStampLateOrUnreported) {
+  enum Fault : std::uint8_t { none, vehicle_dies, a_holder_dies, a_holder_keeps_nothing, a_holder_restarts, both_die };
+  Random draw(GetParam());
+  Road road(GetParam(), GetParam() % 2 == 0 ? std::set<DeviceId>{0, kVehicle - 1} : std::set<DeviceId>());
+  road.loss = 0.1;
+  for (int turn = 0; turn < 8; ++turn) {
+    const auto fault = static_cast<Fault>(draw.below(both_die + 1));
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    const std::vector<DeviceId> holders = road.holders_of(issued);
+    ASSERT_EQ(holders.size(), 3U);
+    const DeviceId one = holders[static_cast<std::size_t>(draw.below(2))];
+    road.run(draw.below(kSecond));
+    if (fault == vehicle_dies || draw.below(3) == 0) fault == both_die ? void() : road.stop(kVehicle);
+    if (fault == a_holder_dies) road.stop(one);
+    if (fault == a_holder_restarts) road.start(one);
+    if (fault == a_holder_keeps_nothing) road.nodes[one].disk = {};
+    for (const DeviceId holder : {holders[0], holders[1]}) fault == both_die ? road.stop(holder) : void();
+    const Nanos end = road.now + (fault == both_die ? 6 : 1) * kClearWithin - kSecond;
+    for (; !road.is_clear(issued) && road.now < end; road.run(kSecond))
+      ASSERT_TRUE(road.is_reported(issued)) << "turn " << turn << ", fault " << int{fault};
+    ASSERT_TRUE(road.is_clear(issued)) << "turn " << turn << ", fault " << int{fault};
+    for (LogMesh::Node& node : road.nodes) node.log ? void() : road.start(node.device);
+    road.run(kClearWithin + draw.below(kClearWithin));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DrawnFaults, testing::Range<std::uint64_t>(1, 9));
+
+TEST(HandOver, AVehicleThatIsDestroyedAtOnceLeavesNothingLate) {
+  Road road(1, {});
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  road.stop(kVehicle);
+  EXPECT_TRUE(road.is_reported(issued));
+  road.run(kClearWithin / 4);
+  EXPECT_TRUE(road.is_clear(issued));
+}
+
+TEST(HandOver, OneJourneyTakesAnEntryToTheArchivesWithBothReceipts) {
+  Road road(1, {0, kVehicle - 1});
+  std::vector<StampResult> issued;
+  for (int left = 10; left > 0; --left, road.run(17 * kSecond)) issued.push_back(road.await(road.stamp(kVehicle)));
+  road.run(5 * kClearWithin);
+  EXPECT_EQ(road.archived(0, issued), issued.size());
+  const auto is_its = [](const auto& row, RowPlace::Kind kind) {
+    const std::optional<RowPlace> place = parse_place(bytes_of(row.first));
+    return place && place->log.device == kVehicle && place->log.stream == Stream::stamps && place->kind == kind;
+  };
+  EXPECT_EQ(std::ranges::count_if(road.nodes[0].archive.rows,
+                                  [&](const auto& row) { return is_its(row, RowPlace::Kind::receipt); }),
+            2 * std::ssize(issued));
+  EXPECT_EQ(road.nodes[0].entries_taken, issued.size());
+  EXPECT_EQ(road.nodes[kVehicle].log->uplink_report().backlog, 0U);
+}
+
+TEST(HandOver, NobodyReportsALateStampInACalmHour) {
+  for (const std::set<DeviceId>& gateways : {std::set<DeviceId>{0, kVehicle - 1}, {0}, {}}) {
+    Road road(1, gateways);
+    for (int turn = 0; turn < 720; ++turn, road.run(5 * kSecond)) {
+      if (road.random.below(8) == 0) road.stamp(kVehicle);
+      for (const LogMesh::Node& node : road.nodes)
+        ASSERT_LE(road.report(node.device).exposed_for, kClearWithin) << node.device << " in turn " << turn << " of " << gateways.size();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace meshtime
