@@ -86,6 +86,7 @@ void Bookkeeper::on_checkpoint(const Checkpoint& checkpoint) {
 void Bookkeeper::run_disk() {
   store.run();
   journal.run();
+  if (journal.follow_last_stamp()) sender.hasten({context.self(), context.boot(), Stream::journal});
 }
 
 void Bookkeeper::run_copies() {
