@@ -101,7 +101,6 @@ void Bookkeeper::run_copies() {
   sender.run();
   keys.run();
   scrubber.run();
-  overdue.run();
   relapses.run();
   hand_over.run();
   pruner.free_if_needed();

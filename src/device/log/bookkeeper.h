@@ -12,7 +12,6 @@
 
 #include "device/log/copies/clearance.h"
 #include "device/log/copies/hand_over.h"
-#include "device/log/copies/overdue_copies.h"
 #include "device/log/copies/relapses.h"
 #include "device/log/copies/sender.h"
 #include "device/log/exchange/scrubber.h"
@@ -62,7 +61,6 @@ class Bookkeeper {
        .on_handed_over = [this](const Place& place, std::optional<DeviceId> lead) { take_over(place, lead); },
        .spread = [this](const LogId& log) { return ledger.proven_spread(log); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
-  OverdueCopies overdue{context, store};
   HandOver hand_over{context, store, replicator, topology, archives, ledger};
   HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
                     ledger,  archive_watch};

@@ -29,6 +29,7 @@ Context::Census Context::census() const {
     const std::optional<RosterEntry> entry = roster().entry(device);
     if (!entry) break;
     found.gateways += entry->gateway && !entry->revoked ? 1U : 0U;
+    found.others += device != self() && !entry->revoked && !entry->collector ? 1U : 0U;
     found.fixed += entry->revoked || entry->vehicle || entry->parked ? 0U : 1U;
   }
   return census_.emplace(found);

@@ -327,7 +327,7 @@ LogReport Log::report(Uptime now) const {
       .declining = parts.books.holder.is_declining(),
       .scrub_passes = parts.books.scrubber.passes(),
       .repaired = parts.books.store.repaired(),
-      .overdue_copies = parts.books.overdue.count(),
+      .overdue_copies = parts.books.ledger.overdue_copies(),
       .exposed = exposure.entries,
       .exposed_for = exposure.oldest};
   for (const auto& [log, state] : parts.books.store.logs()) {

@@ -122,9 +122,7 @@ TEST_F(Relay, RecordsTurnBackAtOnceWhereNobodyNearerTheGatewayIsHeard) {
 
 TEST_F(Relay, AHopThatIsSlowMarksRequestsThoughNoneQueue) {
   for (const Nanos took : {20 * kSecond, kMillisecond}) {
-    take_from_3(1, 100);
-    wait(took);
-    deliver(1, true);
+    air.delays.fill(took);
     take_from_3(2, 100);
     EXPECT_EQ(deliver(1, true).at(0).crowded, took > kSecond);
   }

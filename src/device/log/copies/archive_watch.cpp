@@ -225,6 +225,12 @@ void ArchiveWatch::survey_next() {
   std::array<bool, 3> greatest{};
   for (const auto& [log, watched] : watched_) {
     if (watched.survey == Watched::Survey::done) continue;
+    const bool is_awaited = context_.now - watched.asked < Ledger::kArchiveWordIsFresh;
+    if ((ledger_.is_dated(log) || unarchived(store_.state(log)).empty()) && !is_awaited &&
+        archives_.should_wait()) {
+      look_at_.no_later_than(context_.now + kLookEvery);
+      continue;
+    }
     const std::array need{!unarchived(store_.state(log)).empty(), log.stream == Stream::stamps,
                           log.device == context_.self()};
     if (next && need <= greatest) continue;

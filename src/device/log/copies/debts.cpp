@@ -32,10 +32,10 @@ Gathering at_once(const Terrain& /*terrain*/) { return {}; }
 Gathering in_a_moment(const Terrain& /*terrain*/) { return {kSecond}; }
 Gathering briefly(const Terrain& terrain) {
   const Nanos first = (terrain.on_battery ? 6 * kSecond : 1500 * kMillisecond) * (terrain.crowded ? 2 : 1);
-  return {first, std::min(3 * first, 18 * kSecond), true};
+  return {first, std::min(3 * first, 18 * kSecond), true, true};
 }
 Gathering in_good_time(const Terrain& terrain) {
-  return {1500 * kMillisecond, terrain.on_battery ? 25 * kSecond : 5 * kSecond};
+  return {1500 * kMillisecond, terrain.on_battery ? 20 * kSecond : 5 * kSecond, false, true};
 }
 Gathering at_leisure(const Terrain& terrain) {
   return terrain.on_battery ? Gathering{kGatewaysChance} : in_good_time(terrain);

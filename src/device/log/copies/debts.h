@@ -34,6 +34,7 @@ struct Gathering {
   Nanos first = 0;     ///< The oldest waits this long,
   Nanos every = 0;     ///< and this long after the last that went.
   bool joins = false;  ///< Half-way through that, they go along with others that come by.
+  bool fills = false;  ///< They go as soon as they fill a batch.
   bool halts = false;  ///< None go until the air has had nothing to spare for `first`.
 };
 

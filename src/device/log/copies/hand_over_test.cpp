@@ -44,7 +44,14 @@ struct Road : LogMesh {
 class DrawnFaults : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(DrawnFaults, OfAVehicleAndItsHoldersLeaveNoStampLateOrUnreported) {
-  enum Fault : std::uint8_t { none, vehicle_dies, a_holder_dies, a_holder_keeps_nothing, a_holder_restarts, both_die };
+  enum Fault : std::uint8_t {
+    none,
+    vehicle_dies,
+    a_holder_dies,
+    a_holder_keeps_nothing,
+    a_holder_restarts,
+    both_die
+  };
   Random draw(GetParam());
   Road road(GetParam(), GetParam() % 2 == 0 ? std::set<DeviceId>{0, kVehicle - 1} : std::set<DeviceId>());
   road.loss = 0.1;
@@ -83,12 +90,14 @@ TEST(HandOver, AVehicleThatIsDestroyedAtOnceLeavesNothingLate) {
 TEST(HandOver, OneJourneyTakesAnEntryToTheArchivesWithBothReceipts) {
   Road road(1, {0, kVehicle - 1});
   std::vector<StampResult> issued;
-  for (int left = 10; left > 0; --left, road.run(17 * kSecond)) issued.push_back(road.await(road.stamp(kVehicle)));
+  for (int left = 10; left > 0; --left, road.run(17 * kSecond))
+    issued.push_back(road.await(road.stamp(kVehicle)));
   road.run(5 * kClearWithin);
   EXPECT_EQ(road.archived(0, issued), issued.size());
   const auto is_its = [](const auto& row, RowPlace::Kind kind) {
     const std::optional<RowPlace> place = parse_place(bytes_of(row.first));
-    return place && place->log.device == kVehicle && place->log.stream == Stream::stamps && place->kind == kind;
+    return place && place->log.device == kVehicle && place->log.stream == Stream::stamps &&
+           place->kind == kind;
   };
   EXPECT_EQ(std::ranges::count_if(road.nodes[0].archive.rows,
                                   [&](const auto& row) { return is_its(row, RowPlace::Kind::receipt); }),
@@ -103,7 +112,8 @@ TEST(HandOver, NobodyReportsALateStampInACalmHour) {
     for (int turn = 0; turn < 720; ++turn, road.run(5 * kSecond)) {
       if (road.random.below(8) == 0) road.stamp(kVehicle);
       for (const LogMesh::Node& node : road.nodes)
-        ASSERT_LE(road.report(node.device).exposed_for, kClearWithin) << node.device << " in turn " << turn << " of " << gateways.size();
+        ASSERT_LE(road.report(node.device).exposed_for, kClearWithin)
+            << node.device << " in turn " << turn << " of " << gateways.size();
     }
   }
 }

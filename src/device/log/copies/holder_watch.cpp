@@ -328,7 +328,13 @@ bool HolderWatch::is_gone(const Key& key, Contact& contact) {
 }
 
 void HolderWatch::give_up(const Key& key) {
-  for (const auto& [log, state] : logs_at(key.first)) store_.note_copy(log, {key.second, key.first});
+  for (const auto& [log, state] : logs_at(key.first)) {
+    const Copy* copy = state.copy_at(key.second, key.first);
+    // A vehicle needs no new holders for what the old ones have sent on.
+    if (copy != nullptr)
+      store_.note_copy(
+          log, copy->with(context_.moves() ? copy->held & (state.far | state.archived()) : RangeSet()));
+  }
 }
 
 // With no index, any neighbour may be a holder.
@@ -374,10 +380,13 @@ void HolderWatch::run() {
         context_.now < contact.not_before || !can_reach(key) ||
         (contact.page && restorer_.is_behind(key.second)))
       continue;
+    if (key.first != kNear && !contact.to_prove && replicator_.should_wait()) continue;
     if (sparing && key.first == kNear && replicator_.is_crowded()) continue;
     if (sparing && !holds_any(key)) {
       if (context_.now < stranger_at_) continue;
-      stranger_at_ = context_.now + kVehicleRest;
+      stranger_at_ = context_.now + (store_.was_empty() ? kVehicleRest
+                                                        : std::clamp(surroundings_.listened() / 8,
+                                                                     kVehicleRest, kGoneAfter));
     }
     due ? ask(key, contact) : check(key, contact);
     asking += contact.asking ? 1 : 0;

@@ -174,8 +174,8 @@ RangeSet Ledger::deferred(const LogId& log, Duty duty) const {
   const auto since = [&](Uptime then) { return RangeSet(dated.births.first_since(then), state.end); };
   const bool flows = archives_.flows();
   const Nanos chance = duty == Duty::vehicle || archives_.is_crowded() ? kHoldersChance : kLeadsChance;
-  const RangeSet young =
-      since(flows ? std::min(context_.now - chance, dated.asked - kLeadsChance / 2) : context_.now - chance);
+  RangeSet young = since(context_.now - chance);
+  if (flows) young = young | (since(dated.asked - kLeadsChance / 2) - state.archived());
   if (duty == Duty::vehicle) return young & (state.copied | held_once(state.copies, Copy::Kind::near));
   RangeSet places = flows ? since(context_.now - kHandedOverIn) : RangeSet();
   for (const auto& [lead, led] : dated.led_by) {
@@ -310,6 +310,23 @@ bool Ledger::is_gone(DeviceId issuer, Nanos silence) const {
           !context_.peers().empty() && !is_heard_of(issuer));
 }
 
+void Ledger::count_the_short() {
+  count_at_ = context_.now + kClearWithin;
+  auto last = std::exchange(short_, {});
+  for (const auto& [log, state] : store_.own_logs()) {
+    const RangeSet owed = log.stream == Stream::stamps ? state.short_of_copies() : RangeSet();
+    if (!owed.empty() && context_.has_two_others())
+      short_[log] = {owed, owed & last[log][0], owed & last[log][1]};
+  }
+}
+
+std::uint64_t Ledger::overdue_copies() const {
+  std::uint64_t count = 0;
+  for (const auto& [log, spells] : short_)
+    count += (spells.back() & store_.state(log).short_of_copies()).count();
+  return count;
+}
+
 void Ledger::look_after(const LogId& log) {
   const LogState& state = store_.state(log);
   const RangeSet out = context_.is_small_mine() ? state.archived() : at_the_surface(state, kLongAgo);
@@ -328,6 +345,7 @@ void Ledger::run() {
   // After a shorter pause, the radio still lists those that it heard.
   if (context_.now - look_at_ > kListedFor / 2) woke_at_ = context_.now;
   look_at_ = context_.now + kLookEvery;
+  if (context_.now >= count_at_) count_the_short();
   const std::map<DeviceId, Absence> before = std::exchange(absent_, {});
   for (const auto& [log, state] : store_.logs()) {
     if (state.entrusted.empty()) continue;

@@ -85,6 +85,8 @@ class Ledger {
   [[nodiscard]] Duty duty_to(const LogId& log) const;
   [[nodiscard]] Assessment assess(const LogId& log) const { return assess(log, duty_to(log), context_.now); }
   [[nodiscard]] Exposure exposure(Uptime now) const { return exposure(now, &Assessment::exposed); }
+  /// The entries that have been short of their near copies for minutes, in a mine that could hold them.
+  [[nodiscard]] std::uint64_t overdue_copies() const;
   /// For a gateway. The first report after a silence goes before the archives can have been asked, so it
   /// takes their old words.
   [[nodiscard]] Exposure exposure_to_report() const;
@@ -135,6 +137,7 @@ class Ledger {
   [[nodiscard]] bool is_heard_of(DeviceId device) const;
   /// Ends the duty to what the archives have of a vehicle's log.
   void look_after(const LogId& log);
+  void count_the_short();
   [[nodiscard]] bool is_in_doubt(DeviceId far_holder) const;
   [[nodiscard]] bool has_lapsed(const Copy& copy, const LogState& state) const;
   /// It no longer counts for the entries that can be sent to another.
@@ -161,6 +164,9 @@ class Ledger {
   std::map<DeviceId, Absence> absent_;
   std::set<DeviceId> diskless_;
   std::map<LogId, Dated> dated_;
+  /// For each own log, the places that have been short of copies for one count, two, and three or more.
+  std::map<LogId, std::array<RangeSet, 3>> short_;
+  Uptime count_at_;
   Uptime started_ = context_.now;
   Uptime look_at_;
   Uptime woke_at_ = context_.now;

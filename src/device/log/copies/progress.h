@@ -7,8 +7,7 @@
 
 namespace meshtime {
 
-/// It is about loss alone: after a failure nothing goes for a while, and then requests take turns. How much
-/// the air can take is the forwarder's to say.
+/// After a failure nothing goes for a while, and then requests take turns.
 class Progress {
  public:
   /// When another request may start.
@@ -16,6 +15,8 @@ class Progress {
     return std::max(rests_until_, failures_ > 0 && out_ > 0 ? next_turn_ : Uptime{});
   }
   [[nodiscard]] bool flows(Uptime now) const { return failures_ == 0 && now >= rests_until_; }
+  /// The way has then been idle for as long as its last batch took.
+  [[nodiscard]] Uptime idle_until() const { return answered_at_ + std::min(round_trip_, kLongestIdle); }
   /// In a row.
   [[nodiscard]] int failures() const { return failures_; }
   /// How long it has been asked without answering.
@@ -44,6 +45,7 @@ class Progress {
   void on_ended() { out_ -= out_ > 0 ? 1 : 0; }
   void on_answer(Uptime now) {
     failures_ = 0;
+    answered_at_ = now;
     unanswered_since_ = out_ > 0 ? now : Deadline();
   }
   void on_round_trip(Nanos took) {
@@ -64,11 +66,13 @@ class Progress {
   /// Queues can grow this long at once, as when a blast has every device send.
   static constexpr Nanos kHopsOfQueues = 500;
   static constexpr Nanos kLongestTrip = 70 * kSecond;
+  static constexpr Nanos kLongestIdle = 40 * kSecond;
   static constexpr Nanos kLongestTurn = kClearWithin / 4;
 
   int out_ = 0;
   int failures_ = 0;
   Nanos round_trip_ = 0;
+  Uptime answered_at_;
   Uptime next_turn_;
   Uptime rests_until_;
   Deadline unanswered_since_;

@@ -8,6 +8,9 @@ namespace {
 using To = CopyRule::To;
 using Way = net::Heading::Rule;
 
+/// Far copies spread over the mine, so even crowded air takes so many. Uploads all meet at one gateway.
+constexpr std::size_t kBatchesOut = 4;
+constexpr Seq kEntriesOfABatch = 12;
 /// Behind this many entries, new ones go ahead.
 constexpr Seq kLongBacklog = 64;
 /// How often a device with no way to a far holder looks for one. It costs no air.
@@ -250,7 +253,10 @@ RangeSet Sender::ripe(const LogId& log, const RangeSet& places, Gathering gather
       gathering.joins && convoy_at_ == context_.now
           ? gate.shut_until - gathering.every / 2
           : std::max(ledger_.birth_of(log, waiting.first) + gathering.first / 100 * share_, gate.shut_until);
-  if (context_.now < at) {
+  // A full batch gains nothing by waiting.
+  const bool is_full =
+      gathering.fills && (places - RangeSet(0, gate.open_before)).count() >= kEntriesOfABatch;
+  if (context_.now < at && !is_full) {
     look_at_.no_later_than(at);
     // A batch that goes anyway is filled.
     return gathering.joins && places.first() < gate.open_before ? places
@@ -260,15 +266,23 @@ RangeSet Sender::ripe(const LogId& log, const RangeSet& places, Gathering gather
   return places;
 }
 
-std::size_t Sender::allowed(Deadline opens_at, Way way, Priority priority) {
-  const net::Allowance allowance = opens_at.due(context_.now) ? replicator_.allowance({.rule = way}, priority)
-                                                              : net::Allowance{0, opens_at};
-  if (allowance.bytes == 0 && priority == Priority::exposed && replicator_.is_crowded())
+std::size_t Sender::allowed(const Progress& progress, Way way, Priority priority) {
+  const std::size_t batch = context_.usual_bytes();
+  if (priority == Priority::alarms) return batch;
+  const bool crowded = replicator_.is_crowded();
+  const std::size_t exposed = replicator_.bytes_out(way, Priority::exposed);
+  if (priority == Priority::exposed && crowded && exposed > 0)
     context_.backlogged_until = context_.now + kBacklogIsRemembered;
+  const Uptime opens_at =
+      std::max(progress.opens_at(), priority == Priority::bulk && crowded ? progress.idle_until() : Uptime{});
+  const std::size_t window = crowded && priority == Priority::bulk
+                                 ? 1
+                                 : batch * (crowded && way == Way::inward ? kBatchesOut / 2 : kBatchesOut);
+  const std::size_t out = exposed + (priority == Priority::bulk ? replicator_.bytes_out(way, priority) : 0);
+  if (context_.now >= opens_at && out < window) return batch;
   // The request that it waits for may be another's, whose end it is not told of.
-  if (allowance.bytes == 0)
-    look_at_.no_later_than(allowance.ask_again.when().value_or(context_.now + kSecond));
-  return allowance.bytes;
+  look_at_.no_later_than(context_.now < opens_at ? opens_at : context_.now + kSecond / 4);
+  return 0;
 }
 
 // On crowded air, a far copy of what is late would only make all of it later.
@@ -295,7 +309,7 @@ Replicator::Job Sender::job_for(const CopyRule& rule, const Debt& debt, std::siz
 void Sender::pay_far(const CopyRule& rule, const Debt& debt) {
   if (rule.rest_per_wait > 0 && !spare_air_at_.due(context_.now))
     return look_at_.no_later_than(spare_air_at_);
-  const std::size_t bytes = allowed(far_.progress().opens_at(), Way::away, rule.priority);
+  const std::size_t bytes = allowed(far_.progress(), Way::away, rule.priority);
   if (bytes == 0) return;
   const LogState& state = store_.state(debt.log);
   const Terrain around = terrain();
@@ -328,7 +342,7 @@ void Sender::call_for(const LogId& log, const RangeSet& places) {
 void Sender::pay_alarm(const CopyRule& rule, const Debt& debt) {
   AlarmTurns& alarms = indebted_[debt.log].alarms;
   const std::optional<AlarmTurns::Turn> turn = alarms.next(store_.state(debt.log), debt.places, archives_);
-  const std::size_t bytes = turn ? allowed(Uptime{}, Way::inward, rule.priority) : 0;
+  const std::size_t bytes = turn ? allowed(archives_.progress(), Way::inward, rule.priority) : 0;
   if (!turn || bytes == 0) return;
   const Nanos age = context_.now - ledger_.birth_of(debt.log, turn->places.end() - 1);
   const Nanos wait = archives_.send_alarm(
@@ -344,12 +358,15 @@ void Sender::pay_archive(const CopyRule& rule, const Debt& whole) {
   const LogState& state = store_.state(debt.log);
   const net::Route* route =
       rule.to == To::second_archive ? archives_.second_for(state, debt.places) : archives_.first();
-  const std::size_t bytes =
-      route == nullptr ? 0 : allowed(archives_.progress().opens_at(), Way::inward, rule.priority);
+  const std::size_t bytes = route == nullptr ? 0 : allowed(archives_.progress(), Way::inward, rule.priority);
   if (bytes == 0) return;
   Replicator::Job job = job_for(rule, debt, bytes);
   // One entry shows as well as many whether a way has opened again.
-  if (archives_.progress().failures() > 0 && !archives_.flows()) job.bytes = 1;
+  if (!archives_.flows()) {
+    if (replicator_.bytes_out(Way::inward, rule.priority) > 0)
+      return look_at_.no_later_than(context_.now + kSecond);
+    job.bytes = 1;
+  }
   const std::optional<DeviceId> inward = archives_.first_relay();
   if (inward && !context_.moves() && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
       !(debt.places - topology_.spread(state, Topology::Apart::probably) -

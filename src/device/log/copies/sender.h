@@ -8,8 +8,7 @@
 
 namespace meshtime {
 
-/// It sends only what the forwarder allows, so past the air's capacity a backlog waits on disks, not in
-/// queues.
+/// It has only a few batches out, so past the air's capacity a backlog waits on disks, not in queues.
 class Sender {
  public:
   Sender(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
@@ -79,7 +78,7 @@ class Sender {
   /// Those of the places that have gathered for long enough.
   RangeSet ripe(const LogId& log, const RangeSet& places, Gathering gathering, Gate& gate);
   /// The size of the batch that may go now, or 0.
-  std::size_t allowed(Deadline opens_at, net::Heading::Rule way, Priority priority);
+  std::size_t allowed(const Progress& progress, net::Heading::Rule way, Priority priority);
   /// Whether a far copy would only cross, and slow, the uploads to a gateway that is about as near.
   [[nodiscard]] bool is_better_uploaded(const Terrain& around) const;
   /// Whether an upload should leave a far copy on its way.
