@@ -48,6 +48,7 @@ class HandOver {
   Deadline ask_at_ = Uptime{};        ///< Neither is set while its request is out.
   std::map<DeviceId, Uptime> asked_;  ///< The holders that have been since the last review, and when.
   std::set<DeviceId> met_;            ///< Those that have answered, or been in reach.
+  std::map<DeviceId, Uptime> heard_;  ///< The devices that may yet be back, and when each was last in reach.
   Nanos review_every_ = kFirstReview;
   Uptime review_at_ = context_.now + review_every_;
   Uptime trim_at_;

@@ -167,7 +167,7 @@ std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
 
 bool HolderWatch::is_parked_since(Uptime then) const {
   return std::ranges::any_of(contacts_, [&](const auto& one) {
-    return one.second.met <= then && context_.peer(one.first.second) != nullptr;
+    return one.second.stayed_since <= then && context_.peer(one.first.second) != nullptr;
   });
 }
 
@@ -227,6 +227,7 @@ HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Upt
                                         .in_reach = context_.now,
                                         .ask_at = ask_at,
                                         .met = context_.now,
+                                        .stayed_since = context_.now,
                                         .vehicle = context_.is_vehicle(key.second),
                                         .checked = context_.now})
               .first->second;
@@ -311,6 +312,7 @@ bool HolderWatch::can_reach(const Key& key) const {
 bool HolderWatch::is_gone(const Key& key, Contact& contact) {
   if (key.first != kNear) return !contact.asking && !holds_any(key);
   if (const RadioPeer* peer = context_.peer(key.second)) {
+    if (contact.silence >= kVehicleRest) contact.stayed_since = context_.now;
     contact.in_reach = context_.now;
     contact.heard = peer->heard;
     contact.silence = 0;
@@ -328,13 +330,7 @@ bool HolderWatch::is_gone(const Key& key, Contact& contact) {
 }
 
 void HolderWatch::give_up(const Key& key) {
-  for (const auto& [log, state] : logs_at(key.first)) {
-    const Copy* copy = state.copy_at(key.second, key.first);
-    // A vehicle needs no new holders for what the old ones have sent on.
-    if (copy != nullptr)
-      store_.note_copy(
-          log, copy->with(context_.moves() ? copy->held & (state.far | state.archived()) : RangeSet()));
-  }
+  for (const auto& [log, state] : logs_at(key.first)) store_.note_copy(log, {key.second, key.first});
 }
 
 // With no index, any neighbour may be a holder.

@@ -76,6 +76,7 @@ class HolderWatch {
     int silences = 0;
     int losses = 0;  ///< A liar could say again and again that it has lost everything.
     Uptime met;
+    Uptime stayed_since;
     bool vehicle = false;
     Nanos silence = 0;       ///< How long it has been listened for in vain.
     Uptime heard;            ///< Its last beacon.
