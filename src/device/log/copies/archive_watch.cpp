@@ -226,8 +226,8 @@ void ArchiveWatch::survey_next() {
   for (const auto& [log, watched] : watched_) {
     if (watched.survey == Watched::Survey::done) continue;
     const bool is_awaited = context_.now - watched.asked < Ledger::kArchiveWordIsFresh;
-    if ((ledger_.is_dated(log) || unarchived(store_.state(log)).empty()) && !is_awaited &&
-        archives_.should_wait()) {
+    const bool holds_none_up = ledger_.is_dated(log) || unarchived(store_.state(log)).empty();
+    if (holds_none_up && !is_awaited && archives_.should_wait()) {
       look_at_.no_later_than(context_.now + kLookEvery);
       continue;
     }

@@ -227,8 +227,9 @@ RangeSet Sender::due(const LogId& log, std::size_t index, RangeSet places, Gates
     if (rule.priority < Priority::bulk || recent.empty()) return places;
     return first_in_line(recent, store_.state(log).end);
   }
-  // No answer of an archive's could make this start's exposed entries less pressing.
-  const Deadline from = watch_.takes_at(log, rule.priority < (is_dated ? Priority::bulk : Priority::exposed));
+  // An archive seldom has entries of this start that it was not sent, or a vehicle's that are still exposed.
+  const bool is_news = rule.to == To::first_archive && is_dated && (own || rule.priority < Priority::bulk);
+  const Deadline from = watch_.takes_at(log, is_news);
   if (places.empty() || from.due(context_.now)) return first_in_line(places, store_.state(log).end);
   look_at_.no_later_than(from);
   return {};
@@ -362,7 +363,7 @@ void Sender::pay_archive(const CopyRule& rule, const Debt& whole) {
   if (bytes == 0) return;
   Replicator::Job job = job_for(rule, debt, bytes);
   // One entry shows as well as many whether a way has opened again.
-  if (!archives_.flows()) {
+  if (!archives_.flows() && archives_.progress().failures() > 0) {
     if (replicator_.bytes_out(Way::inward, rule.priority) > 0)
       return look_at_.no_later_than(context_.now + kSecond);
     job.bytes = 1;
