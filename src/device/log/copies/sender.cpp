@@ -362,11 +362,12 @@ void Sender::pay_archive(const CopyRule& rule, const Debt& whole) {
   const std::size_t bytes = route == nullptr ? 0 : allowed(archives_.progress(), Way::inward, rule.priority);
   if (bytes == 0) return;
   Replicator::Job job = job_for(rule, debt, bytes);
-  // One entry shows as well as many whether a way has opened again.
+  // One entry shows as well as many whether a way has opened again, and all the rest wait for it.
   if (!archives_.flows() && archives_.progress().failures() > 0) {
-    if (replicator_.bytes_out(Way::inward, rule.priority) > 0)
+    if (replicator_.bytes_out(Way::inward, Priority::exposed) > 0)
       return look_at_.no_later_than(context_.now + kSecond);
     job.bytes = 1;
+    job.priority = Priority::exposed;
   }
   const std::optional<DeviceId> inward = archives_.first_relay();
   if (inward && !context_.moves() && rule.priority == Priority::exposed && is_worth_a_ride(*route) &&
