@@ -61,9 +61,9 @@ class Bookkeeper {
        .on_handed_over = [this](const Place& place, std::optional<DeviceId> lead) { take_over(place, lead); },
        .spread = [this](const LogId& log) { return ledger.proven_spread(log); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
-  HandOver hand_over{context, store, replicator, topology, archives, ledger};
   HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
                     ledger,  archive_watch};
+  HandOver hand_over{context, store, replicator, topology, archives, ledger, watch};
   Relapses relapses{context, store, replicator, ledger};
   Sender sender{context,       store,
                 replicator,    network.surroundings,

@@ -9,8 +9,6 @@ constexpr std::size_t kMaxMet = 256;
 constexpr Nanos kPatience = 10 * kSecond;
 /// A far copy has mostly been made and proved by then.
 constexpr Nanos kAskAfter = kClearWithin / 3;
-/// A vehicle that has stayed where it was has by then given a silent holder up, and copied its entries again.
-constexpr Nanos kMayBeBackWithin = 150 * kSecond;
 
 }  // namespace
 
@@ -32,7 +30,6 @@ void HandOver::run() {
   if (ask_at_.due(context_.now)) ask_after(log);
   if (context_.now >= trim_at_) forget_the_archived();
   for (const RadioPeer& peer : context_.peers()) {
-    heard_[peer.device] = context_.now;
     const auto holds = [&](const auto& own) { return own.second.copy_at(peer.device, Copy::Kind::near); };
     if (met_.size() < kMaxMet && std::ranges::any_of(store_.own_logs(), holds)) met_.insert(peer.device);
   }
@@ -101,8 +98,7 @@ void HandOver::ask_after(const LogId& log) {
 // Each visit adds a range for each holder, and the whole list is written with each entry.
 void HandOver::forget_the_archived() {
   trim_at_ = context_.now + kClearWithin;
-  std::erase_if(heard_, [&](const auto& one) { return context_.now - one.second > kMayBeBackWithin; });
-  const auto is_left = [&](DeviceId holder) { return !heard_.contains(holder); };
+  const auto is_left = [&](DeviceId holder) { return watch_.has_left(holder); };
   for (const auto& [log, state] : store_.own_logs())
     store_.forget_holders(log, safely_archived(state.copies, context_.now - kClearWithin), is_left);
 }

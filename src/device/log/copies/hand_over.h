@@ -1,7 +1,7 @@
 // All that a vehicle does for its entries once two fixed devices have signed for them.
 #pragma once
 
-#include "device/log/copies/ledger.h"
+#include "device/log/copies/holder_watch.h"
 
 namespace meshtime {
 
@@ -15,13 +15,14 @@ class HandOver {
   static constexpr Seq kEntriesPerReview = 256;
 
   HandOver(Context& context, LogStore& store, Replicator& replicator, const Topology& topology,
-           const Archives& archives, const Ledger& ledger)
+           const Archives& archives, const Ledger& ledger, const HolderWatch& watch)
       : context_(context),
         store_(store),
         replicator_(replicator),
         topology_(topology),
         archives_(archives),
-        ledger_(ledger) {}
+        ledger_(ledger),
+        watch_(watch) {}
 
   /// Called at least once for each beacon.
   void run();
@@ -42,13 +43,13 @@ class HandOver {
   const Topology& topology_;
   const Archives& archives_;
   const Ledger& ledger_;
+  const HolderWatch& watch_;
   Uptime look_at_;
   Seq passed_ = 0;  ///< Of the present log. Nothing before it is tried again.
   Deadline pass_at_ = Uptime{};
   Deadline ask_at_ = Uptime{};        ///< Neither is set while its request is out.
   std::map<DeviceId, Uptime> asked_;  ///< The holders that have been since the last review, and when.
   std::set<DeviceId> met_;            ///< Those that have answered, or been in reach.
-  std::map<DeviceId, Uptime> heard_;  ///< The devices that may yet be back, and when each was last in reach.
   Nanos review_every_ = kFirstReview;
   Uptime review_at_ = context_.now + review_every_;
   Uptime trim_at_;

@@ -165,10 +165,20 @@ std::optional<Place> HolderWatch::any_that_depends_on(DeviceId far_holder) {
   return chosen;
 }
 
+bool HolderWatch::has_left(DeviceId holder) const {
+  const auto contact = contacts_.find({kNear, holder});
+  return context_.peer(holder) == nullptr &&
+         (contact == contacts_.end() ||
+          (!context_.peers().empty() && !is_parked_since(contact->second.in_reach)));
+}
+
+// Where it turns round, a few neighbours stay in reach for minutes.
 bool HolderWatch::is_parked_since(Uptime then) const {
-  return std::ranges::any_of(contacts_, [&](const auto& one) {
+  const auto has_stayed = [&](const auto& one) {
     return one.second.stayed_since <= then && context_.peer(one.first.second) != nullptr;
-  });
+  };
+  return 2 * std::ranges::count_if(contacts_, has_stayed) >=
+         std::max<std::ptrdiff_t>(std::ssize(context_.peers()), 1);
 }
 
 LogStore::Logs HolderWatch::logs_at(Copy::Kind kind) const {
@@ -312,7 +322,6 @@ bool HolderWatch::can_reach(const Key& key) const {
 bool HolderWatch::is_gone(const Key& key, Contact& contact) {
   if (key.first != kNear) return !contact.asking && !holds_any(key);
   if (const RadioPeer* peer = context_.peer(key.second)) {
-    if (contact.silence >= kVehicleRest) contact.stayed_since = context_.now;
     contact.in_reach = context_.now;
     contact.heard = peer->heard;
     contact.silence = 0;
@@ -322,6 +331,7 @@ bool HolderWatch::is_gone(const Key& key, Contact& contact) {
   if (contact.sure && holds) doubt(key.second);
   // Only the time spent listening counts, however often that is broken.
   const Nanos silence = contact.silence += std::min(context_.now - looked_at_, surroundings_.listened());
+  if (silence >= kVehicleRest) contact.stayed_since = context_.now;
   if (contact.asking) return false;
   if (context_.is_vehicle(context_.self())) return silence >= (holds ? kParkedAfter : kVehicleRest);
   const bool in_company = context_.now - alone_at_ >= kBackWithin;

@@ -60,6 +60,8 @@ class HolderWatch {
   Uptime ask_to_prove(const Copy& far, const Place& place);
   /// The far holders that have claimed an entry which they could not prove.
   [[nodiscard]] const std::vector<DeviceId>& distrusted() const { return distrusted_; }
+  /// Whether this vehicle has driven away from a holder. One that it has only stopped hearing may be back.
+  [[nodiscard]] bool has_left(DeviceId holder) const;
   /// How long ago it may first have met the neighbour.
   [[nodiscard]] Nanos known_for(DeviceId neighbour) const;
 
