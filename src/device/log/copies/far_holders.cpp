@@ -73,7 +73,6 @@ const Statement* FarHolders::conclude(const net::Heading& heading, const Replica
 }
 
 void FarHolders::ride_on(Replicator::Job& upload, DeviceId inward) {
-  if (moves()) return;
   upload.heading.onward = topology_.onward(inward);
   upload.on_the_way = [this, heading = upload.heading, log = upload.log](const Replicator::Outcome& outcome) {
     if (const Statement* said = said_at_the_end(heading, outcome)) note(log, heading, *said, outcome.sent);
@@ -87,15 +86,13 @@ bool FarHolders::note(const LogId& log, const net::Heading& heading, const State
   if (net::contains(watch_.distrusted(), said.signer) || kept != (sent & said.covers(log)) ||
       kept.empty() != sent.empty())
     return false;
-  Copy end{said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.way, said.short_by)};
+  Copy end{
+      said.signer, Copy::Kind::far, {}, said.way, topology_.short_by(heading, said.signer, said.short_by)};
   const LogState& before = store_.state(log);
   const Copy* known = find_copy(before.copies, end);
-  // What a vehicle has sent there by the relays' reckoning has yet to be judged by the map.
-  if (moves() && known != nullptr && known->short_by == 0 && heading.follows_a_route()) end.short_by = 0;
   const RangeSet held = said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log));
   const RangeSet clear = kept & ledger_.note_far_word(log, end.with(held));
   if (clear.empty()) return true;
-  if (moves()) store_.note_far(log, clear);
   explored_ = 0;
   return true;
 }
@@ -152,7 +149,7 @@ void FarHolders::run() {
 }
 
 Uptime FarHolders::explore(bool pressing) {
-  if (topology_.wants_lists() && (pressing || !moves())) {
+  if (topology_.wants_lists()) {
     fetch_lists();
     if (fetched_in_vain_ < kEagerTurns / 2) return context_.now + kSecond;
   }
