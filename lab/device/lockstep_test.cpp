@@ -9,6 +9,7 @@
 namespace meshtime::lab::processes {
 namespace {
 
+constexpr unsigned kForeign = 0x80;  ///< No frame of the product begins with this or more.
 constexpr Nanos kLastTimer = 3 * kSecond;
 constexpr std::uint8_t kChannels = 3;
 
@@ -37,7 +38,7 @@ class Chatter final : public Air::Listener {
     const Counter start = oscillator_.counter(0, time_) + kMillisecond + random_.below(3 * kMillisecond);
     const auto channel = [&] { return static_cast<std::uint8_t>(random_.below(kChannels)); };
     const bool asks = random_.below(2) == 0;
-    const OutgoingFrame frame{Bytes(40, asks ? static_cast<std::uint8_t>(device_ + 1) : 255),
+    const OutgoingFrame frame{Bytes(40, asks ? static_cast<std::uint8_t>(kForeign + device_ + 1) : 255),
                               MessageKind::record,
                               1,
                               channel(),
@@ -54,7 +55,7 @@ class Chatter final : public Air::Listener {
   void on_arrival(ByteView frame, Nanos at, std::uint8_t /*channel*/) override {
     ++frames;
     given.emplace_back(time_, at, Bytes(frame.begin(), frame.end()));
-    if (frame[0] == device_)
+    if (frame[0] == kForeign + device_)
       air_.send({{Bytes(8, 255), MessageKind::record, 0, 0, Departure::answer}}, time_);
   }
   void on_report(const FrameReport& report) override {
