@@ -162,7 +162,8 @@ class Evidence:
         if bearing.shift is None:
             return datum.members.index(self.issuer) if self.issuer in datum.members and not datum.is_fork else None
         devices = [member.device for member in datum.members]
-        require(datum.is_fork and self.issuer.device in devices, "a bearing has a shift, but no member of a fork made it")
+        require(datum.is_fork and self.issuer.device in devices,
+                "a bearing has a shift, but no member of a fork made it")
         return devices.index(self.issuer.device)
 
     def _footing(self, datum_kind: int, bearing_kind: int, reading: int) -> Footing | None:
