@@ -41,10 +41,6 @@ struct Parcel {
   /// reply, so that several repliers do not collide.
   bool expects_reply = false;
   bool is_reply = false;
-  /// It only asks after records of a lower class, or answers for them, so it yields where they do.
-  bool follows_records = false;
-  /// A relay may take so many devices' shares of the air, as their records wait here.
-  int shares = 1;
 };
 
 struct Delivery {
