@@ -157,6 +157,7 @@ void messages(ByteView input) {
   (void)net::read_packet(packet);
   (void)net::decode_advert(input);
   (void)net::SignedList{.bytes = {input.begin(), input.end()}}.read();
+  (void)net::read_ask_for_lists(input);
   for (const net::SignedList& list : net::read_signed_lists(input))
     (void)(list.read() && list.is_signed(roster));
   (void)net::ReportBundle::decode(input);

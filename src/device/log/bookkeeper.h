@@ -56,7 +56,8 @@ class Bookkeeper {
       network.forwarder,
       {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
        .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
-       .neighbour_lists = [this] { return network.surroundings.signed_lists(); },
+       .neighbour_lists =
+           [this](const net::Path& but_for) { return network.surroundings.signed_lists(but_for); },
        .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); },
        .on_handed_over = [this](const Place& place, std::optional<DeviceId> lead) { take_over(place, lead); },
        .spread = [this](const LogId& log) { return ledger.proven_spread(log); }}};

@@ -3,6 +3,9 @@
 namespace meshtime::net {
 namespace {
 
+constexpr std::uint8_t kAsksForLists = 1;
+/// They fit the later fields of a packet.
+constexpr std::size_t kMostLeftOut = 10;
 constexpr Nanos kOldestOpening = 86'400 * kSecond;
 
 Bytes covered(BootId boot, ByteView list) {
@@ -53,6 +56,21 @@ bool SignedList::is_signed(const Roster& roster) const {
   const ByteView said = in.raw(bytes.size() - std::min(bytes.size(), sizeof(Signature)));
   const Signature signature = in.array<sizeof(Signature)>();
   return in.done() && device < roster.size() && roster.verify(device, covered(boot, said), signature);
+}
+
+Bytes ask_for_lists(const Path& but_for) {
+  Writer out;
+  out.byte(kAsksForLists);
+  for (std::size_t i = 0; i < but_for.size() && i < kMostLeftOut; ++i) out.varint(but_for[i]);
+  return out.take();
+}
+
+std::optional<Path> read_ask_for_lists(ByteView later) {
+  Reader in(later);
+  if (in.byte() != kAsksForLists) return std::nullopt;
+  Path but_for;
+  while (in.ok() && !in.rest().empty()) but_for.push_back(read_device(in));
+  return in.ok() ? std::optional(but_for) : std::nullopt;
 }
 
 void write_signed_list(Writer& out, const SignedList& list) {

@@ -41,8 +41,11 @@ struct SignedList {
   [[nodiscard]] bool is_signed(const Roster& roster) const;
 };
 
-/// The later field of a request whose receiver is to answer with all the lists that it has.
-inline constexpr std::array<std::uint8_t, 1> kAsksForLists{1};
+/// The later field of a request whose receiver is to answer with all the lists that it has, but for those of
+/// some devices.
+Bytes ask_for_lists(const Path& but_for);
+/// Absent if it asks for none.
+std::optional<Path> read_ask_for_lists(ByteView later);
 
 void write_signed_list(Writer& out, const SignedList& list);
 /// Stops at the first that is malformed.

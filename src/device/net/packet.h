@@ -61,7 +61,7 @@ struct Packet {
   /// Of an exposed request: that of its oldest entry when it was sent, up to `kOldestAge`. The older go
   /// first.
   Nanos age = 0;
-  Bytes later;  ///< Its sender's seal or `kAsksForLists`, and then fields of a later version. Relays pass it
+  Bytes later;  ///< Its sender's seal or `ask_for_lists`, and then fields of a later version. Relays pass it
                 ///< all on.
   Bytes warrant;  ///< Of an alarm on its way in. See `AlarmRation`.
 

@@ -279,11 +279,12 @@ void Surroundings::tell() {
 }
 
 // Nobody else can give those of the lost.
-Bytes Surroundings::signed_lists() const {
+Bytes Surroundings::signed_lists(const Path& but_for) const {
   if (vehicle_ || !knows_places()) return {};
   Writer out;
   const auto add = [&](const SignedList& list) {
-    if (!list.bytes.empty() && out.view().size() < context_.usual_bytes()) write_signed_list(out, list);
+    if (!list.bytes.empty() && !contains(but_for, list.device) && out.view().size() < context_.usual_bytes())
+      write_signed_list(out, list);
   };
   add(SignedList::of(own_list(), context_));
   std::ranges::for_each(lost_, add);

@@ -53,7 +53,7 @@ class Surroundings {
   /// When a way last opened nearby, or may have done so unheard.
   [[nodiscard]] Uptime unchanged_since() const { return std::max(opened_at_, listening_since_); }
   /// Its own list and its neighbours', lost ones included, as many as a usual message holds.
-  [[nodiscard]] Bytes signed_lists() const;
+  [[nodiscard]] Bytes signed_lists(const Path& but_for) const;
 
   /// 0 if the survey does not join the two nearby.
   [[nodiscard]] int surveyed_hops(DeviceId to) const { return surveyed_from(to).hops; }

@@ -108,7 +108,8 @@ void FarHolders::scout(const net::Heading& heading, bool asks_for_lists) {
                       .log = {context_.self(), context_.boot()},
                       .patience = kScoutsPatience};
   if (asks_for_lists) {
-    job.later = {net::kAsksForLists.begin(), net::kAsksForLists.end()};
+    job.later =
+        net::ask_for_lists(fetched_in_vain_ > 1 ? net::Path() : topology_.known_around(heading.ahead.back()));
     fetch_at_.clear();
   }
   replicator_.start(std::move(job), [this, heading, asks_for_lists](const Replicator::Outcome& outcome) {
@@ -118,7 +119,9 @@ void FarHolders::scout(const net::Heading& heading, bool asks_for_lists) {
     if (!is_news) conclude(heading, outcome);
     if (asks_for_lists) {
       fetched_in_vain_ = is_news ? 0 : fetched_in_vain_ + 1;
-      const Nanos rest = fetched_in_vain_ == 0 ? 0 : kSecond << std::min(fetched_in_vain_ - 1, 12);
+      const Nanos rest = fetched_in_vain_ == 0 ? 0
+                                               : (context_.on_battery() ? kFetchEveryOnBattery : kSecond)
+                                                     << std::min(fetched_in_vain_ - 1, 12);
       fetch_at_ = context_.now + std::min(rest, topology_.lists_last());
     }
     on_ended_();

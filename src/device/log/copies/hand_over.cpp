@@ -27,7 +27,14 @@ void HandOver::run() {
   look_at_ = context_.now + kSecond / 2;
   const LogId log{context_.self(), context_.boot()};
   if (pass_at_.due(context_.now)) pass_receipts(log);
-  if (ask_at_.due(context_.now)) ask_after(log);
+  if (ask_at_.due(context_.now)) {
+    ask_at_ = context_.now + 2 * kSecond;
+    for (const auto& [each, state] : store_.own_logs()) {
+      if (each.stream != Stream::stamps) continue;
+      note_relapses(each);
+      if (ask_at_.is_set()) ask_after(each);
+    }
+  }
   if (context_.now >= trim_at_) forget_the_archived();
   for (const RadioPeer& peer : context_.peers()) {
     const auto holds = [&](const auto& own) { return own.second.copy_at(peer.device, Copy::Kind::near); };
@@ -64,21 +71,20 @@ void HandOver::pass_receipts(const LogId& log) {
 
 void HandOver::ask_after(const LogId& log) {
   const LogState& state = store_.state(log);
-  ask_at_ = context_.now + 2 * kSecond;
   // Where gateways take them, the archives are asked first.
   const Nanos wait = replicator_.is_crowded() ? kFirstReview * 3 / 4 : kAskAfter;
   const RangeSet places = ledger_.assess(log).unproven &
                           (archives_.flows() ? state.archived() : state.stored) &
-                          RangeSet(0, ledger_.first_since(log, context_.now - wait));
+                          RangeSet(0, ledger_.end_of_older(log, wait));
   for (const Copy& copy : state.copies) {
     const RangeSet its = copy.kind == Copy::Kind::near ? copy.held & places : RangeSet();
     if (its.empty()) continue;
     const Nanos age = context_.now - ledger_.birth_of(log, its.first());
     const bool leads = holders_of(state, its.first(), context_.self())[0] == copy.device;
-    const auto asked = asked_.find(copy.device);
+    const auto asked = asked_.find({log, copy.device});
     if ((!leads && age < 2 * wait) || (asked != asked_.end() && context_.now - asked->second < age / 3))
       continue;
-    asked_[copy.device] = context_.now;
+    asked_[{log, copy.device}] = context_.now;
     const std::optional<net::Heading> heading = topology_.route_to(copy.device);
     if (!heading) continue;
     ask_at_.clear();
@@ -93,6 +99,14 @@ void HandOver::ask_after(const LogId& log) {
         });
     return;
   }
+}
+
+// Its holders were relieved once two archives had these, and may be anywhere.
+void HandOver::note_relapses(const LogId& log) {
+  const LogState& state = store_.state(log);
+  const RangeSet out = at_the_surface(state, kLongAgo);
+  const RangeSet lost = std::exchange(out_[log], out) - out;
+  if (!lost.empty()) store_.doubt_copies(log, lost & ledger_.assess(log).unspread);
 }
 
 // Each visit adds a range for each holder, and the whole list is written with each entry.
@@ -111,8 +125,7 @@ bool HandOver::copy_again() {
       if (log.stream != Stream::stamps || log < from.log) continue;
       std::vector<Copy> met = state.copies;
       std::erase_if(met, [&](const Copy& copy) { return !met_.contains(copy.device); });
-      const Seq young =
-          ledger_.is_dated(log) ? ledger_.first_since(log, context_.now - kClearWithin) : state.end;
+      const Seq young = ledger_.end_of_older(log, kClearWithin);
       const RangeSet unsure =
           (ledger_.assess(log).unspread & state.copied & state.held() & RangeSet(0, young)) -
           held_once(met, Copy::Kind::near);

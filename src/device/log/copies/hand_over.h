@@ -33,6 +33,7 @@ class HandOver {
   void pass_receipts(const LogId& log);
   /// Asks a holder which of the exposed entries it has got beyond a fall.
   void ask_after(const LogId& log);
+  void note_relapses(const LogId& log);
   void forget_the_archived();
   /// A few at a time, as a vehicle must not copy its whole history at each stop. False if none is in doubt.
   bool copy_again();
@@ -47,9 +48,10 @@ class HandOver {
   Uptime look_at_;
   Seq passed_ = 0;  ///< Of the present log. Nothing before it is tried again.
   Deadline pass_at_ = Uptime{};
-  Deadline ask_at_ = Uptime{};        ///< Neither is set while its request is out.
-  std::map<DeviceId, Uptime> asked_;  ///< The holders that have been since the last review, and when.
-  std::set<DeviceId> met_;            ///< Those that have answered, or been in reach.
+  Deadline ask_at_ = Uptime{};                          ///< Neither is set while its request is out.
+  std::map<LogId, RangeSet> out_;                       ///< At the surface, at the last look.
+  std::map<std::pair<LogId, DeviceId>, Uptime> asked_;  ///< The holders that have been since the last review.
+  std::set<DeviceId> met_;                              ///< Those that have answered, or been in reach.
   Nanos review_every_ = kFirstReview;
   Uptime review_at_ = context_.now + review_every_;
   Uptime trim_at_;

@@ -20,8 +20,10 @@ struct Road : LogMesh {
     run(kClearWithin);
   }
 
+  bool is_parked = false;
+
   [[nodiscard]] int place_of(DeviceId device) const {
-    const auto lap = static_cast<int>(now / (6 * kSecond) % 60);
+    const auto lap = is_parked ? 10 : static_cast<int>(now / (6 * kSecond) % 60);
     return device == kVehicle ? 7 + std::min(lap, 60 - lap) : static_cast<int>(device);
   }
   [[nodiscard]] std::vector<DeviceId> live_holders(const StampResult& issued) const {
@@ -104,6 +106,29 @@ TEST(HandOver, OneJourneyTakesAnEntryToTheArchivesWithBothReceipts) {
             2 * std::ssize(issued));
   EXPECT_EQ(road.nodes[0].entries_taken, issued.size());
   EXPECT_EQ(road.nodes[kVehicle].log->uplink_report().backlog, 0U);
+}
+
+TEST(HandOver, AVehicleThatRestartsStillLearnsThatItsStampIsOut) {
+  Road road(1, {});
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  road.run(kSecond);
+  road.start(kVehicle);
+  road.run(kClearWithin);
+  EXPECT_TRUE(road.is_clear(issued));
+  EXPECT_FALSE(road.is_reported(issued));
+}
+
+TEST(HandOver, AStampGetsAFarCopyOnceAnArchiveIsLostThoughItsHoldersWereRelieved) {
+  for (const bool is_parked : {false, true}) {
+    Road road(1, {0, 1});
+    road.is_parked = is_parked;
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    road.run(3 * kClearWithin);
+    road.stop(0);
+    road.nodes[0].archive = {};
+    road.run(5 * kClearWithin);
+    EXPECT_TRUE(road.is_clear(issued)) << is_parked;
+  }
 }
 
 TEST(HandOver, NobodyReportsALateStampInACalmHour) {

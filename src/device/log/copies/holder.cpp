@@ -143,32 +143,34 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
   }
   looking_up_.push_back(place);
   ++task->holds;
-  store_.load(place.first, {place.second, place.second + 1}, Check::signature,
-              [this, task, &entry, place](Seq, const std::optional<StoredEntry>& held) {
-                std::erase(looking_up_, place);
-                if (!context_.disk.read_failure().empty()) {
-                  task->busy = true;
-                  return release(task);
-                }
-                const bool same = held && held->parcel.hash == entry.parcel.hash;
-                for (std::size_t i = 0; same && i < held->receipts.size(); ++i) {
-                  if (held->receipts[i].holder == context_.self() && held->receipts[i].later.empty())
-                    task->receipt = held->receipts[i];
-                }
-                task->stored_receipt = task->receipt.has_value();
-                // Each witness of a lost issuer brings its own receipt, and a vehicle its other holder's.
-                const DeviceId asker = task->challenge.asker;
-                const bool is_from_its_vehicle = asker == place.first.device && context_.is_vehicle(asker) &&
-                                                 same && held->receipts.size() < kWantedReceipts;
-                const auto is_new = [&](const Receipt& receipt) {
-                  return (receipt.holder == asker || is_from_its_vehicle) &&
-                         !is_signed_for(*held, receipt.holder);
-                };
-                if (!same || (task->request.wants_receipt && !task->receipt) ||
-                    std::ranges::any_of(entry.receipts, is_new))
-                  keep(task, entry, held && !same);
-                release(task);
-              });
+  store_.load(
+      place.first, {place.second, place.second + 1}, Check::signature,
+      [this, task, &entry, place](Seq, const std::optional<StoredEntry>& held) {
+        std::erase(looking_up_, place);
+        if (!context_.disk.read_failure().empty()) {
+          task->busy = true;
+          return release(task);
+        }
+        const bool same = held && held->parcel.hash == entry.parcel.hash;
+        for (std::size_t i = 0; same && i < held->receipts.size(); ++i) {
+          if (held->receipts[i].holder == context_.self() && held->receipts[i].later.empty())
+            task->receipt = held->receipts[i];
+        }
+        task->stored_receipt = task->receipt.has_value();
+        if (task->stored_receipt && task->request.wants_receipt && context_.is_vehicle(place.first.device))
+          store_.entrust(place.first, place.second);
+        // Each witness of a lost issuer brings its own receipt, and a vehicle its other holder's.
+        const DeviceId asker = task->challenge.asker;
+        const bool is_from_its_vehicle = asker == place.first.device && context_.is_vehicle(asker) && same &&
+                                         held->receipts.size() < kWantedReceipts;
+        const auto is_new = [&](const Receipt& receipt) {
+          return (receipt.holder == asker || is_from_its_vehicle) && !is_signed_for(*held, receipt.holder);
+        };
+        if (!same || (task->request.wants_receipt && !task->receipt) ||
+            std::ranges::any_of(entry.receipts, is_new))
+          keep(task, entry, held && !same);
+        release(task);
+      });
 }
 
 void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
@@ -261,8 +263,8 @@ Statement Holder::state(const Task& task) const {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());
     statement.way.push_back(context_.self());
     statement.short_by = task.packet.heading.onward;
-    if (std::ranges::equal(task.packet.later, net::kAsksForLists))
-      statement.later = events_.neighbour_lists();
+    if (const auto but_for = net::read_ask_for_lists(task.packet.later))
+      statement.later = events_.neighbour_lists(*but_for);
   }
   return statement;
 }

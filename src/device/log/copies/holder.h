@@ -55,7 +55,7 @@ class Holder {
     /// A neighbour may have fewer copies than it had.
     std::function<void(DeviceId)> on_shrunk;
     std::function<Nanos(DeviceId)> known_for;
-    std::function<Bytes()> neighbour_lists;
+    std::function<Bytes(const net::Path& but_for)> neighbour_lists;
     std::function<void(DeviceId, bool dead)> on_disk_state;
     /// A vehicle has left an entry here. See `Request::lead`.
     std::function<void(const Place&, std::optional<DeviceId> lead)> on_handed_over;

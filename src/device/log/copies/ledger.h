@@ -98,6 +98,9 @@ class Ledger {
   [[nodiscard]] Uptime birth_of(const LogId& log, Seq seq) const;
   /// The first entry of a dated log that is no older.
   [[nodiscard]] Seq first_since(const LogId& log, Uptime then) const;
+  [[nodiscard]] Seq end_of_older(const LogId& log, Nanos age) const {
+    return is_dated(log) ? first_since(log, context_.now - age) : store_.state(log).end;
+  }
   /// Whether an entry on this disk rests on an archive whose word has lapsed, or whose own rounds have
   /// stopped.
   [[nodiscard]] bool needs_inventory(const LogId& log) const;

@@ -17,6 +17,7 @@ class Progress {
   [[nodiscard]] bool flows(Uptime now) const { return failures_ == 0 && now >= rests_until_; }
   /// The way has then been idle for as long as its last batch took.
   [[nodiscard]] Uptime idle_until() const { return answered_at_ + std::min(round_trip_, kLongestIdle); }
+  [[nodiscard]] Uptime answered_at() const { return answered_at_; }
   /// In a row.
   [[nodiscard]] int failures() const { return failures_; }
   /// How long it has been asked without answering.

@@ -363,7 +363,7 @@ void Sender::pay_archive(const CopyRule& rule, const Debt& whole) {
   if (bytes == 0) return;
   Replicator::Job job = job_for(rule, debt, bytes);
   // One entry shows as well as many whether a way has opened again, and all the rest wait for it.
-  if (!archives_.flows() && archives_.progress().failures() > 0) {
+  if (archives_.is_in_doubt() || (!archives_.flows() && archives_.progress().failures() > 0)) {
     if (replicator_.bytes_out(Way::inward, Priority::exposed) > 0)
       return look_at_.no_later_than(context_.now + kSecond);
     job.bytes = 1;

@@ -516,11 +516,21 @@ std::optional<net::Heading> Topology::way_to_lists(bool at_random) {
   return heading;
 }
 
+net::Path Topology::known_around(DeviceId device) const {
+  net::Path known = map_.links(device);
+  std::erase_if(known, [&](DeviceId one) { return lacks_list_of(one); });
+  return known;
+}
+
+bool Topology::lacks_list_of(DeviceId device) const {
+  const auto list = map_.learned(device);
+  return !list || !list->second || list->first < lists_are_renewed_from();
+}
+
 bool Topology::learn(ByteView lists) {
   bool is_news = false;
   for (const net::SignedList& list : net::read_signed_lists(lists)) {
-    const auto before = map_.learned(list.device);
-    const bool was_lacking = !before || !before->second || before->first < lists_are_renewed_from();
+    const bool was_lacking = lacks_list_of(list.device);
     is_news = (map_.learn(list) && was_lacking) || is_news;
   }
   return is_news;

@@ -66,6 +66,8 @@ class Topology {
   [[nodiscard]] Nanos lists_last() const;
   /// To a device that can give some of those. `at_random` spreads the tries, after one has brought nothing.
   std::optional<net::Heading> way_to_lists(bool at_random);
+  /// Those near a device whose lists need not be fetched from it.
+  [[nodiscard]] net::Path known_around(DeviceId device) const;
   /// Takes the untrusted lists of an answer. True if they were news.
   bool learn(ByteView lists);
   /// A route through each gap in turn, or else to one of the furthest ends, whose lists would show more.
@@ -100,6 +102,7 @@ class Topology {
 
   [[nodiscard]] bool hears(DeviceId device) const;
   [[nodiscard]] bool is_there(const Copy& copy, Apart least) const;
+  [[nodiscard]] bool lacks_list_of(DeviceId device) const;
   [[nodiscard]] bool may_pair(const Copy& copy, DeviceId far) const;
   [[nodiscard]] const net::TunnelMap::Lists& lists_of(const Walk& walk) const;
   /// Lists that were learned before this prove nothing.

@@ -733,6 +733,14 @@ void LogStore::relieve(const LogId& log, Seq end, bool rest_is_owed) {
   save(log, state);
 }
 
+void LogStore::entrust(const LogId& log, Seq seq) {
+  if (state(log).entrusted.contains(seq)) return;
+  update(log, [&](LogState& changed) {
+    changed.entrusted.add({seq, seq + 1});
+    forget_archived(changed, {seq, seq + 1});
+  });
+}
+
 void LogStore::disown(const LogId& log, Seq seq) {
   update(log, [&](LogState& changed) { changed.entrusted.remove({seq, seq + 1}); });
 }

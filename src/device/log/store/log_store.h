@@ -126,6 +126,8 @@ class LogStore {
   /// Its issuer says that the places before `end` are clear, and perhaps that no others are. That is saved
   /// with the log's next change.
   void relieve(const LogId& log, Seq end, bool rest_is_owed);
+  /// Its issuer asks for its receipt again, so whatever the archives said of it may no longer be true.
+  void entrust(const LogId& log, Seq seq);
   /// This device has no receipt of its own for the entry, so no far holder would take that from it.
   void disown(const LogId& log, Seq seq);
   /// An archive has had all the receipts of these places, and says this of them.
