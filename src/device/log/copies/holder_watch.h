@@ -60,6 +60,8 @@ class HolderWatch {
   Uptime ask_to_prove(const Copy& far, const Place& place);
   /// The far holders that have claimed an entry which they could not prove.
   [[nodiscard]] const std::vector<DeviceId>& distrusted() const { return distrusted_; }
+  /// Whether this vehicle has driven away from a holder. One that it has only stopped hearing may be back.
+  [[nodiscard]] bool has_left(DeviceId holder) const;
   /// How long ago it may first have met the neighbour.
   [[nodiscard]] Nanos known_for(DeviceId neighbour) const;
 
@@ -76,6 +78,7 @@ class HolderWatch {
     int silences = 0;
     int losses = 0;  ///< A liar could say again and again that it has lost everything.
     Uptime met;
+    Uptime stayed_since;
     bool vehicle = false;
     Nanos silence = 0;       ///< How long it has been listened for in vain.
     Uptime heard;            ///< Its last beacon.
@@ -106,6 +109,8 @@ class HolderWatch {
   [[nodiscard]] Uptime next_check();
   /// Notes whether it is in reach. True if it is no longer worth asking.
   bool is_gone(const Key& key, Contact& contact);
+  /// Far holders are also given what this device has inherited.
+  [[nodiscard]] LogStore::Logs logs_at(Copy::Kind kind) const;
   [[nodiscard]] bool holds_any(const Key& key) const;
   /// A holder frees only what this disk has freed, and does not want back. No more ranges than a request can
   /// list.
@@ -117,7 +122,7 @@ class HolderWatch {
   void ask_for_proof(const Key& key, const OpenedEntry& entry);
   void on_silence(const Key& key);
   void set_silences(const Key& key, int silences);
-  [[nodiscard]] bool can_reach(const Key& key, const Contact& contact) const;
+  [[nodiscard]] bool can_reach(const Key& key) const;
   void on_answer(const Key& key, const Statement& statement, bool inventory);
   /// True if the holder has lost entries that are still needed.
   bool note_holdings(const Key& key, const Statement& statement, bool inventory);
