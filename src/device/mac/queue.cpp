@@ -45,11 +45,11 @@ std::size_t Queue::room(Priority priority) const {
   return taken == 0 ? kMaxMessageBytes : most - std::min(most, taken + kUpkeep);
 }
 
-bool Queue::add(Outbound message, bool is_reply) {
+bool Queue::add(Outbound message, bool is_favoured) {
   const bool copy = !waiting_.empty() && waiting_.back().body == message.body;
   const std::size_t size = message.body && !copy ? message.body->size() : 0;
   const std::size_t most =
-      kClassBytes.at(static_cast<std::size_t>(message.priority)) + (is_reply ? kForReplies : 0);
+      kClassBytes.at(static_cast<std::size_t>(message.priority)) + (is_favoured ? kForReplies : 0);
   message.held_up = is_held_up(message.to);
   const std::size_t taken = message.held_up ? used(message.priority, true) : in_the_way(message.priority);
   if (size > kMaxMessageBytes || (taken > 0 && taken + size + kUpkeep > most)) return false;

@@ -1,4 +1,4 @@
-// The one queue of messages that wait to be sent, by class.
+// The one queue of messages that wait to be sent, by class. How long they wait is the signal of congestion.
 #pragma once
 
 #include <memory>
@@ -33,8 +33,9 @@ struct Outbound {
 
 class Queue {
  public:
-  /// False if its class has no room. A reply has a little more, so that questions cannot shut replies out.
-  bool add(Outbound message, bool is_reply);
+  /// False if its class has no room. Replies and beacons are favoured with a little more, so that
+  /// questions cannot shut them out.
+  bool add(Outbound message, bool is_favoured);
   [[nodiscard]] std::size_t room(Priority priority) const;
   /// Reports on it, if it has a token, and removes it.
   void finish(const Outbound& message, bool delivered);

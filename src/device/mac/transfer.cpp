@@ -12,8 +12,7 @@ constexpr std::size_t kWorthAsking = 32;  // Bytes.
 constexpr std::size_t kWorthATurn = 100;
 constexpr std::size_t kWorthClearing = 400;
 constexpr std::int64_t kLongestBurst = 40;  // Frames.
-constexpr std::int64_t kLowBurstForAChannel = 8;
-constexpr int kFramesToFinish = 28;
+constexpr int kFramesToFinish = 28;  // A usual message of records, with a few repeats.
 constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
 constexpr int kSetbacksToGiveUp = 8;  // Or a liar could have one message sent to it for ever.
@@ -120,12 +119,7 @@ std::uint8_t Transfer::frames_to_follow(const Outbound& message, std::size_t fro
       frames += static_cast<std::int64_t>(pieces(other));
   }
   // A burst keeps others from its receiver and from its channel.
-  const std::int64_t longest = is_low(message.priority)
-                                   ? std::min(kLowBurstForAChannel * context_.ratings.channels, kLongestBurst)
-                                   : kLongestBurst;
-  if (message.to && access_.earliest(message) > message.ready + context_.pace.silence * 3 / 4)
-    return message.asks_first ? 1 : 0;
-  if (message.to) frames = std::min(frames, longest - burst_.frames() - 1);
+  if (message.to) frames = std::min(frames, kLongestBurst - burst_.frames() - 1);
   return static_cast<std::uint8_t>(std::clamp<std::int64_t>(frames, 0, kManyFollow));
 }
 
