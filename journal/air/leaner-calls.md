@@ -55,6 +55,24 @@ One run differs from the next by more than most changes gain. So they were tried
 | on one channel, more cells in place of listening throughout | `OVERHEAR=0` | half the current under load, but delay +25 and archived -37 |
 | a receiver waits less after answering a call | `LINGER` | delay +5 |
 
+## A second pass
+
+Each remaining rule was then taken out in turn, in 20 or 24 runs on a later build.
+
+| rule | effect of having it | |
+| --- | --- | --- |
+| a burst turns round, so that the receiver's messages go back with no call | delay -10 to -21; records +20 at the gateway | kept |
+| records may go back so even while a stamp is out | `small-dense.toml`: clear in a minute +22, delay -5 | added |
+| a caller keeps off only the slots that its receiver names, and not up to 13 on each side as well | the same mine: clear +21, delay -8 | added |
+| records rest 16 times as long while a missing lease waits for air, not twice | the same mine: the time comes 14 sooner, and clear +24 | kept |
+| three times the air for records | the same mine: no more records, and p99 wait +24 | not added |
+| four messages a round make a sleeper alert, not eight | delay -11 to -14 under load, for 2% of the calm current | kept |
+| overheard stamps, and rests, lengthen the estimate of a hop, so that more stamps share an entry | delay -30 on one channel; -8 on four | kept |
+| a receiver waits 2 ms for a repeat after its last answer | delay -6 | kept |
+| shorter bursts on few channels; no burst before a long rest | none | deleted |
+
+So what is dear is finding a neighbour, and the gains all come of using a contact more fully. On 16 channels the rests do not limit records at all.
+
 ## Wrong guesses
 
 - **That calls which start together were the thing to cure.** They are a quarter of the votes' calls in calm, as two carriers wake together. But they are a tenth of the rest, and callers on two sides of a receiver cannot sense each other however they are staggered.

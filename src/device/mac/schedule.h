@@ -24,7 +24,7 @@ class Schedule {
   [[nodiscard]] Uptime next_free(Uptime from, Nanos length, bool polite) const;
   /// Whether an exchange on that channel is clear of the beacons.
   [[nodiscard]] bool is_free(Uptime from, Nanos length, std::uint8_t channel) const;
-  /// The same at a neighbour, whose own neighbours speak just before and after it, and where it says.
+  /// The same at a neighbour. Its own neighbours speak where it says, or else just before and after it.
   [[nodiscard]] bool is_free_at(const Station& station, Uptime from, Nanos length) const;
   /// The cell at that time, unless a beacon is in its way.
   [[nodiscard]] std::optional<Appointment> cell_at(Uptime at) const;

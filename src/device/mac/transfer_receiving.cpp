@@ -35,11 +35,11 @@ std::uint8_t Transfer::stay_for(const PieceFrame& piece, const AnswerFrame& answ
 bool Transfer::turn_round(const Station& station, std::uint8_t channel, Uptime answered) {
   if (burst_.has_radio() || !access_.way_to(&station, answered).in_bursts) return false;
   const Uptime from = answered + context_.pace.notice;
-  const bool pressed = is_pressed(answered) || access_.contention.stands_back(Priority::bulk);
   bool any = false;
   for (Outbound& each : queue_.all()) {
     if (each.to != station.device || each.workable > from || each.refusals > 0 ||
-        (is_paced(each.priority) && pressed) || !access_.is_free(from, exchange_time(each), channel))
+        (is_paced(each.priority) && access_.earliest(each) > from + context_.pace.period) ||
+        !access_.is_free(from, exchange_time(each), channel))
       continue;
     each.ready = std::min(each.ready, from);
     any = true;

@@ -32,6 +32,25 @@ TEST(Transfer, RecordsThatHaveFoundTheirReceiverFinishBeforeAStampButNotBeforeAn
   }
 }
 
+TEST(Transfer, RecordsGoBackOnAStampsBurstThoughTheirSenderAwaitsAReceipt) {
+  TestAir air(3);
+  air.run(air.pace.period / 4);
+  Parcel entry = parcel_for(2, 50, Priority::stamps);
+  entry.expects_reply = true;
+  air.send(1, entry);
+  while (air.nodes[2].received.empty()) air.run(kMillisecond);
+  // No call of its own would get through.
+  air.is_dropped = [&](DeviceId from, const OutgoingFrame& /*frame*/) {
+    return from == 1 && air.nodes[1].received.empty();
+  };
+  air.send(1, parcel_for(0, 300, Priority::exposed));
+  air.sent.clear();
+  air.send(0, parcel_for(1, 50, Priority::stamps));
+  air.run(air.pace.period / 2);
+  ASSERT_EQ(air.nodes[0].received.size(), 1U);
+  EXPECT_THAT(air.sent, testing::Each(testing::Field(&OutgoingFrame::channel, air.sent[0].channel)));
+}
+
 TEST(Transfer, ChannelsThatHaveFadedOnALinkAreSeldomTriedUntilTheyComeBack) {
   TestAir air(2, on_channels(4));
   const auto is_faded = [](const OutgoingFrame& frame) {
