@@ -47,7 +47,8 @@ bool Access::hurries(const Outbound& message) const {
 void Access::charge(const Outbound& message, const Station* station, bool is_answered, Uptime at,
                     Nanos length) {
   const bool drains = station != nullptr && station->gateway && is_paced(message.priority) && is_answered;
-  if (!drains || !context_.hopping.roomy()) contention.charge(share_of(message), at, length);
+  if (!context_.hopping.roomy()) return contention.charge(share_of(message), at, length);
+  if (!drains) contention.charge(share_of(message), at, length / message.shares);
 }
 
 // What has begun goes on in time, or its receiver would forget those pieces. A receipt does not rest at all:

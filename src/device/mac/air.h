@@ -41,6 +41,8 @@ struct Parcel {
   /// reply, so that several repliers do not collide.
   bool expects_reply = false;
   bool is_reply = false;
+  /// Records that have queued behind others may take so many devices' shares of the air.
+  int shares = 1;
 };
 
 struct Delivery {

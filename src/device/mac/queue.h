@@ -21,6 +21,7 @@ struct Outbound {
 
   bool expects_reply = false;
   bool is_reply = false;
+  int shares = 1;
 
   std::optional<std::uint8_t> serial;  ///< From its first frame on.
   std::size_t next_piece = 0;          ///< The first that its receiver lacks.
