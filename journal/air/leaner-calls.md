@@ -1,6 +1,6 @@
 # Leaner calls
 
-Seven shares of the air became one rest for each class, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in.
+Most special cases in sharing the air are gone, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in.
 
 This follows [the first trials](bursts-and-lots.md), and replaces most of the special cases in [counted rivals](counted-rivals.md) and [calls that meet](calls-that-meet.md).
 
@@ -36,7 +36,8 @@ One run differs from the next by more than most changes gain. So they were tried
 | timed trains to a receiver that is awake on one channel | `TIMED` | archived +35, delay -14 |
 | receipts do not rest | `REPLY` | delay -26 on the dense level, -18 on one channel |
 | short answers ride on any burst to their receiver | `RIDE`, for that class alone | lossy crowd: the time's delay -11, archived +12 |
-| the time weighs 4.5 alarms | | lossy crowd: median wait -19, within the noise |
+| stamps rest three times as long while a missing lease waits for air | | lossy crowd, six seeds: a time after 101 s for 128, and the same waits |
+| records take as much air as the rest, except in a crowd | `RECFILL` | gateway on four channels: archived +10, median wait +9 |
 | a wider window after each failure, but a stamp's first two on free air | `WHI` | delay -11 in the blast, +9 at the gateway; -8 in calm for the exception |
 
 | dropped | variable | effect of having it |
@@ -78,3 +79,4 @@ So what is dear is finding a neighbour, and the gains all come of using a contac
 - **That calls which start together were the thing to cure.** They are a quarter of the votes' calls in calm, as two carriers wake together. But they are a tenth of the rest, and callers on two sides of a receiver cannot sense each other however they are staggered.
 - **That a pair of channels can be judged against its link's mean.** A busy receiver makes every pair look worse than its slower mean, so all were passed over, and the time's messages took twice as long in a lossy crowd. A pair is now judged against the best.
 - **That a rest can be fixed when it is earned.** On two channels, a round of votes made the demands peak for a second. A stamp sent just then rested for five more, with nobody waiting. Rests are now rescaled whenever the rivals are counted: the p99 wait on five seeds fell from 3.7 s to 1.3, where it had been 1.8 before all of this.
+- **That the time could be one share, with the weight of its votes.** It looked a little better in a lossy crowd on four channels. But news breeds news, and all its senders then claim more than their demands say, so together they overfill the air. A random mine on two channels sent 21 time frames a second for minutes. On three seeds 18% of its stamps were not issued, against 6% before. Votes and news have their own shares again, and six seeds give 5%. Two of those still lose their lease for minutes, as they did before.

@@ -19,11 +19,6 @@ std::size_t pair_of(std::uint8_t channel) {
   return channel / 2U % std::tuple_size_v<decltype(Station::loss_permille)>;
 }
 
-// Notices are many, and nobody waits for them.
-Priority share_of(const Outbound& message) {
-  return message.kind == MessageKind::map && is_low(message.priority) ? Priority::bulk : message.priority;
-}
-
 }  // namespace
 
 Way Access::way_to(const Station* station, Uptime now) const {
@@ -40,6 +35,17 @@ bool Access::can_find(const Station& station) const {
 
 bool Access::hurries(const Outbound& message) const {
   return context_.ratings.bit_rate != 0 && context_.pace.slot < kSlowSlot && !is_low(message.priority);
+}
+
+// News that votes wait behind goes as they would. Notices are many, and nobody waits for them.
+Share Access::share_of(const Outbound& message) const {
+  const auto is_vote_there = [&](const Outbound& each) {
+    return each.to == message.to && each.kind == MessageKind::votes;
+  };
+  if (message.priority == Priority::groups)
+    return std::ranges::any_of(queue_.all(), is_vote_there) ? Share::votes : Share::news;
+  if (!is_low(message.priority)) return message.priority == Priority::alarms ? Share::alarms : Share::stamps;
+  return is_paced(message.priority) || message.kind == MessageKind::map ? Share::records : Share::health;
 }
 
 // A few relays carry a whole district's records to a gateway, so equal shares would starve it. Its one radio
@@ -263,7 +269,7 @@ Nanos Access::hop_time(std::size_t bytes, Nanos frames, Uptime now) const {
                      frames * (context_.exchange_time(0) + context_.pace.notice);
   // Up to four times that, so that stamps share entries.
   const Nanos busy = std::max<Nanos>(overheard_until_ - now, 0);
-  const auto rests = static_cast<Nanos>((contention.parts(Priority::stamps) - 1) *
+  const auto rests = static_cast<Nanos>((contention.parts(Share::stamps) - 1) *
                                         static_cast<double>(context_.exchange_time(kAnswerBytes)));
   return calm + calm * busy / (context_.pace.period / 6) + std::min(rests, context_.pace.period / 4);
 }

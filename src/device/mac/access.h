@@ -39,9 +39,9 @@ bool is_for_here(const Addressed& frame, const MacContext& context) {
 /// A null `station` stands for all.
 class Access {
  public:
-  Access(const MacContext& context, const NeighbourTable& table, const Schedule& schedule, const Sleep& sleep,
-         std::uint64_t seed)
-      : context_(context), table_(table), schedule_(schedule), sleep_(sleep), random_(seed) {}
+  Access(const MacContext& context, const NeighbourTable& table, const Queue& queue, const Schedule& schedule,
+         const Sleep& sleep, std::uint64_t seed)
+      : context_(context), table_(table), queue_(queue), schedule_(schedule), sleep_(sleep), random_(seed) {}
 
   [[nodiscard]] Way way_to(const Station* station, Uptime now) const;
   [[nodiscard]] bool can_find(const Station& station) const;
@@ -97,6 +97,7 @@ class Access {
                                               Uptime now) const;
 
  private:
+  [[nodiscard]] Share share_of(const Outbound& message) const;
   /// The time between the neighbour's cells.
   [[nodiscard]] Nanos cell_gap(const Station& station, Uptime at) const;
   /// It calls in one of so many steps.
@@ -112,6 +113,7 @@ class Access {
 
   const MacContext& context_;
   const NeighbourTable& table_;
+  const Queue& queue_;
   const Schedule& schedule_;
   const Sleep& sleep_;
   Random random_;

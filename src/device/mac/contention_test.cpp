@@ -28,7 +28,7 @@ struct Neighbourhood {
     contention.count_rivals(table, now);
   }
   /// The share of the time that it takes, if it always has a frame.
-  double air_taken(Priority share) {
+  double air_taken(Share share) {
     constexpr int kFrames = 2'000;
     Uptime at = now;
     for (int n = 0; n < kFrames; ++n) {
@@ -48,8 +48,8 @@ struct Neighbourhood {
 TEST(Contention, AllTheRecordsOfACrowdTakeTheSameSmallPartOfItsAir) {
   for (const std::int64_t channels : {1, 2, 4, 8, 16}) {
     for (const DeviceId neighbours : {16U, 24U, 47U}) {
-      const double all = (neighbours + 1) *
-                         Neighbourhood(channels, neighbours, Demand::records).air_taken(Priority::exposed);
+      const double all =
+          (neighbours + 1) * Neighbourhood(channels, neighbours, Demand::records).air_taken(Share::records);
       EXPECT_LT(all, 0.25 * static_cast<double>(channels)) << channels << " " << neighbours;
       const std::int64_t own =
           std::max<std::int64_t>(Hopping(Pace(TestAir::kChannels), channels).message_channels(), 1);
@@ -60,13 +60,13 @@ TEST(Contention, AllTheRecordsOfACrowdTakeTheSameSmallPartOfItsAir) {
 
 TEST(Contention, ADeviceWithNoRivalsNeverRests) {
   for (const std::int64_t channels : {1, 4, 16})
-    EXPECT_EQ(Neighbourhood(channels, 40, Demand::none).air_taken(Priority::exposed), 1);
+    EXPECT_EQ(Neighbourhood(channels, 40, Demand::none).air_taken(Share::records), 1);
 }
 
 TEST(Contention, LowSharesMakeWayForHighOnesAndNeverHoldThemBack) {
   Neighbourhood room(1, 20, Demand::stamps);
-  double below = room.air_taken(Priority::exposed);
-  for (const Priority share : {Priority::stamps, Priority::alarms, Priority::groups}) {
+  double below = room.air_taken(Share::records);
+  for (const Share share : {Share::stamps, Share::alarms, Share::votes}) {
     EXPECT_LE(room.contention.earliest(share), room.now);
     const double taken = room.air_taken(share);
     EXPECT_GT(taken, 3 * std::exchange(below, taken));
@@ -74,7 +74,7 @@ TEST(Contention, LowSharesMakeWayForHighOnesAndNeverHoldThemBack) {
 }
 
 TEST(Contention, RecordsLeaveTheAirToAMineThatSeeksItsTimeButDoNotStop) {
-  const double all = 9 * Neighbourhood(1, 8, Demand::time).air_taken(Priority::exposed);
+  const double all = 9 * Neighbourhood(1, 8, Demand::time).air_taken(Share::records);
   EXPECT_LT(all, 0.1);
   EXPECT_GT(all, 0.05);
 }
@@ -85,20 +85,20 @@ TEST(Contention, OnFewChannelsWholeTrainsOfRecordsLeaveACrowdsAirToItsStamps) {
     for (const DeviceId neighbours : {14U, 24U, 30U}) {
       Neighbourhood crowd(channels, neighbours, Demand::stamps);
       crowd.context.crowd = neighbours;
-      crowd.contention.charge(Priority::exposed, crowd.now, kTrain);
-      const Nanos rest = crowd.contention.earliest(Priority::exposed) - crowd.now;
+      crowd.contention.charge(Share::records, crowd.now, kTrain);
+      const Nanos rest = crowd.contention.earliest(Share::records) - crowd.now;
       // With seven, messages have four channels to themselves, and the tenth is of each.
       EXPECT_LT((neighbours + 1) * kTrain, rest / 10 * (channels == 7 ? 4 : 1))
           << channels << " " << neighbours;
       EXPECT_LT(rest, 30 * kSecond);
-      EXPECT_GT((neighbours + 1) * crowd.air_taken(Priority::stamps), 0.6);
+      EXPECT_GT((neighbours + 1) * crowd.air_taken(Share::stamps), 0.6);
     }
   }
 }
 
 TEST(Contention, AllBelowStampsStandsBackOnlyWhileAMissingLeaseWaitsForAir) {
   for (const std::int64_t channels : {4, 7, 8, 16}) {
-    for (const Priority share : {Priority::health, Priority::bulk, Priority::exposed}) {
+    for (const Share share : {Share::health, Share::records}) {
       Neighbourhood tunnel(channels, 8, Demand::none);
       const auto parts_after_a_while = [&](Demand own) {
         for (int round = 0; round < 5; ++round) tunnel.contention.review(tunnel.table, tunnel.now, own);
@@ -116,19 +116,18 @@ TEST(Contention, AllBelowStampsStandsBackOnlyWhileAMissingLeaseWaitsForAir) {
 }
 
 TEST(Contention, ACrowdsNoticesLeaveTheAirToItsStamps) {
-  const Priority notices = Priority::bulk;
-  EXPECT_LT(48 * Neighbourhood(1, 47, Demand::stamps).air_taken(notices), 0.1);
+  EXPECT_LT(48 * Neighbourhood(1, 47, Demand::stamps).air_taken(Share::records), 0.1);
 }
 
 TEST(Contention, AStrainedCrowdGivesMostOfItsAirToTheTimeAndTakesItBackAtOnce) {
   for (const std::int64_t channels : {4, 6, 8}) {
     Neighbourhood crowd(channels, 24, Demand::time);
-    const double unstrained = crowd.contention.parts(Priority::stamps);
+    const double unstrained = crowd.contention.parts(Share::stamps);
     ASSERT_TRUE(crowd.contention.review(crowd.table, crowd.now));
-    EXPECT_GT(crowd.contention.parts(Priority::stamps), 12 * crowd.contention.parts(Priority::alarms));
+    EXPECT_GT(crowd.contention.parts(Share::stamps), 12 * crowd.contention.parts(Share::news));
     for (DeviceId device = 1; device <= 24; ++device)
       crowd.hear(device, device == 1 ? Demand::time : Demand::stamps);
-    EXPECT_LT(crowd.contention.parts(Priority::stamps), unstrained / 4);
+    EXPECT_LT(crowd.contention.parts(Share::stamps), unstrained / 4);
   }
 }
 
@@ -144,7 +143,7 @@ TEST(Contention, BeaconsThatAreDrownedTakeTheirChannelBackButOneSilentLiarTakesN
         tunnel.contention.review(tunnel.table, tunnel.now + kMillisecond);
         tunnel.now = tunnel.now + tunnel.context.pace.period;
       }
-      return tunnel.contention.parts(Priority::stamps);
+      return tunnel.contention.parts(Share::stamps);
     };
     const double usual = parts_while([](DeviceId /*device*/, DeviceId /*round*/) { return true; });
     EXPECT_GT(parts_while([](DeviceId device, DeviceId round) { return (device + round) % 2 == 0; }),
@@ -155,11 +154,11 @@ TEST(Contention, BeaconsThatAreDrownedTakeTheirChannelBackButOneSilentLiarTakesN
 }
 
 TEST(Contention, HealthHasAsMuchAirAsStampsHoweverManyOfThoseWait) {
-  const Priority health = Priority::health;
+  const Share health = Share::health;
   for (const std::int64_t channels : {1, 2, 4, 16}) {
     for (const DeviceId neighbours : {4U, 8U, 24U}) {
       Neighbourhood busy(channels, neighbours, Demand::stamps);
-      EXPECT_GT(busy.air_taken(health), 0.95 * busy.air_taken(Priority::stamps))
+      EXPECT_GT(busy.air_taken(health), 0.95 * busy.air_taken(Share::stamps))
           << channels << " " << neighbours;
     }
   }
@@ -168,9 +167,9 @@ TEST(Contention, HealthHasAsMuchAirAsStampsHoweverManyOfThoseWait) {
 TEST(Contention, AJammerCostsBoundedPartsThatAreSoonForgotten) {
   // It keeps every neighbour's stamps waiting.
   Neighbourhood tunnel(1, 8, Demand::stamps);
-  EXPECT_LT(tunnel.contention.parts(Priority::stamps), 30);
+  EXPECT_LT(tunnel.contention.parts(Share::stamps), 30);
   for (DeviceId device = 1; device <= 8; ++device) tunnel.hear(device, Demand::none);
-  EXPECT_EQ(tunnel.contention.parts(Priority::exposed), 1);
+  EXPECT_EQ(tunnel.contention.parts(Share::records), 1);
 }
 
 TEST(Contention, OneLiarCountsAsOneDeviceWithStampsAndStrainsNobody) {
@@ -178,23 +177,30 @@ TEST(Contention, OneLiarCountsAsOneDeviceWithStampsAndStrainsNobody) {
   Neighbourhood honest(1, 8, Demand::none);
   lied_to.hear(1, Demand::time);
   honest.hear(1, Demand::stamps);
-  EXPECT_EQ(lied_to.contention.parts(Priority::exposed), honest.contention.parts(Priority::exposed));
+  EXPECT_EQ(lied_to.contention.parts(Share::records), honest.contention.parts(Share::records));
   EXPECT_FALSE(lied_to.contention.review(lied_to.table, lied_to.now));
 }
 
 TEST(Contention, ARestEndsWhenItsRivalsHaveBeenServed) {
   Neighbourhood crowd(2, 12, Demand::time);
-  crowd.contention.charge(Priority::stamps, crowd.now, 10 * kExchange);
-  EXPECT_GT(crowd.contention.earliest(Priority::stamps), crowd.now + kSecond);
+  crowd.contention.charge(Share::stamps, crowd.now, 10 * kExchange);
+  EXPECT_GT(crowd.contention.earliest(Share::stamps), crowd.now + kSecond);
   for (DeviceId device = 1; device <= 12; ++device) crowd.hear(device, Demand::none);
-  EXPECT_LT(crowd.contention.earliest(Priority::stamps), crowd.now + 10 * kExchange);
+  EXPECT_LT(crowd.contention.earliest(Share::stamps), crowd.now + 10 * kExchange);
+}
+
+TEST(Contention, ACrowdsNewsCannotFillItsChannels) {
+  for (const std::int64_t channels : {1, 2, 3}) {
+    EXPECT_LT(13 * Neighbourhood(channels, 12, Demand::time).air_taken(Share::news),
+              0.25 * static_cast<double>(channels));
+  }
 }
 
 TEST(Contention, RivalsThatFallSilentAreSoonForgotten) {
   Neighbourhood tunnel(1, 8, Demand::time);
   EXPECT_TRUE(tunnel.contention.review(tunnel.table, tunnel.now));
   tunnel.contention.count_rivals(tunnel.table, tunnel.now + 2 * kSecond);
-  EXPECT_EQ(tunnel.contention.parts(Priority::exposed), 1);
+  EXPECT_EQ(tunnel.contention.parts(Share::records), 1);
 }
 
 }  // namespace
