@@ -36,6 +36,7 @@ One run differs from the next by more than most changes gain. So they were tried
 | timed trains to a receiver that is awake on one channel | `TIMED` | archived +35, delay -14 |
 | receipts do not rest | `REPLY` | delay -26 on the dense level, -18 on one channel |
 | short answers ride on any burst to their receiver | `RIDE`, for that class alone | lossy crowd: the time's delay -11, archived +12 |
+| lots for cells that widen with the rivals, beside the rests | `AIRLOT` | delay +1 to +29, but see the last of the wrong guesses |
 | stamps rest three times as long while a missing lease waits for air | | lossy crowd, six seeds: a time after 101 s for 128, and the same waits |
 | records take as much air as the rest, except in a crowd | `RECFILL` | gateway on four channels: archived +10, median wait +9 |
 | a wider window after each failure, but a stamp's first two on free air | `WHI` | delay -11 in the blast, +9 at the gateway; -8 in calm for the exception |
@@ -43,7 +44,6 @@ One run differs from the next by more than most changes gain. So they were tried
 | dropped | variable | effect of having it |
 | --- | --- | --- |
 | no rests for stamps, only lots | `RESTHI=0` | p99 wait +13 in the blast; archived -37 on the dense level |
-| a window that widens with the rivals, beside the rests | `AIRLOT` | delay +1 to +29 |
 | calls staggered by 0.2 or 0.4 ms | `STAG=2` | delay -1 to -10, for 5% more current, in calm too. Only for receivers that tell of a queue: nothing |
 | both ends alert for 0.3 s; alert while it has a queue | `ALERT`, `DEMSTIR` | within the noise |
 | records wait while a stamp is out | `PRESS` | delay -7, records -2 at the gateway. It stays only where frames are queued |
@@ -79,4 +79,5 @@ So what is dear is finding a neighbour, and the gains all come of using a contac
 - **That calls which start together were the thing to cure.** They are a quarter of the votes' calls in calm, as two carriers wake together. But they are a tenth of the rest, and callers on two sides of a receiver cannot sense each other however they are staggered.
 - **That a pair of channels can be judged against its link's mean.** A busy receiver makes every pair look worse than its slower mean, so all were passed over, and the time's messages took twice as long in a lossy crowd. A pair is now judged against the best.
 - **That a rest can be fixed when it is earned.** On two channels, a round of votes made the demands peak for a second. A stamp sent just then rested for five more, with nobody waiting. Rests are now rescaled whenever the rivals are counted: the p99 wait on five seeds fell from 3.7 s to 1.3, where it had been 1.8 before all of this.
-- **That the time could be one share, with the weight of its votes.** It looked a little better in a lossy crowd on four channels. But news breeds news, and all its senders then claim more than their demands say, so together they overfill the air. A random mine on two channels sent 21 time frames a second for minutes. On three seeds 18% of its stamps were not issued, against 6% before. Votes and news have their own shares again, and six seeds give 5%. Two of those still lose their lease for minutes, as they did before.
+- **That the time could be one share, with the weight of its votes.** It looked a little better in a lossy crowd on four channels. But news breeds news, and all its senders then claim more than their demands say, so together they overfill the air. A random mine on two channels sent 21 time frames a second for minutes. On three seeds 18% of its stamps were not issued, against 6% before. Votes and news have their own shares again, and six seeds give 5%.
+- **That lots by the number of rivals were needless beside the rests.** They only lengthened a stamp's delay, so they were taken out. But the factorials began after the cold start, and judged waits. Over whole runs the lots are what keeps the time: on six seeds of that two-channel mine, 99% of answers were tight with them and 70% without, and 1% of stamps unissued for 8%. The lossy crowd had its time after 93 s for 128. Quartering the news's air, in their place, gave 91%. They are back.

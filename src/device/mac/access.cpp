@@ -1,5 +1,7 @@
 #include "device/mac/access.h"
 
+#include "common/base/invariant.h"
+
 namespace meshtime {
 namespace {
 
@@ -87,7 +89,8 @@ Nanos Access::cell_gap(const Station& station, Uptime at) const {
   return context_.hopping.cell_gap(at < station.alert_until || (!station.sleeps && is_known));
 }
 
-// Rests allow for the rivals for the air. Those for this receiver show only as failures in a row.
+// Rivals for this receiver widen it, which show only as failures in a row. So do those for the air, or all
+// whose rests end together would call together.
 double Access::window(const Outbound& message, const Station& station, Nanos step) const {
   // A sleeper's cells are far apart, so a stamp that waits for one tries most of them.
   const bool is_pressing = message.priority != Priority::groups && step == context_.pace.cell_gap;
@@ -99,7 +102,13 @@ double Access::window(const Outbound& message, const Station& station, Nanos ste
   // On free air the first failures are mere losses.
   const bool is_free = message.priority == Priority::stamps && station.demand == Demand::none;
   const double failures = station.failures + station.drops / 2.0 - (is_free ? kMereLosses : 0);
-  return std::clamp(1 + failures * widening, 1.0, widest);
+  const Pace& pace = context_.pace;
+  const auto call = static_cast<double>(context_.exchange_time(kAnswerBytes));
+  const double for_air =
+      std::min(contention.parts(share_of(message)) * call, static_cast<double>(pace.period) / 3);
+  const double between_beacons = 1 - static_cast<double>(context_.packed) / static_cast<double>(pace.slots);
+  return std::max(std::clamp(1 + failures * widening, 1.0, widest),
+                  for_air * between_beacons / static_cast<double>(step));
 }
 
 // What worked last time; else what its beacons suggest; else each likely value in turn.
@@ -194,8 +203,12 @@ Chance Access::next_call(const Outbound& message, const Station* station, Uptime
   }
   if (station != nullptr && !context_.needs_cell(*station))
     return next_moment(rested, length, window(message, *station, length), true);
-  if (station != nullptr)
-    return next_cell(*station, rested, length, window(message, *station, cell_gap(*station, rested)));
+  if (station != nullptr) {
+    const Chance chance =
+        next_cell(*station, rested, length, window(message, *station, cell_gap(*station, rested)));
+    invariant(chance.at >= rested, "no call is made during its rest");
+    return chance;
+  }
   if (!message.body) return next_cell_for_all(from, length, false);
   if (!announced_) return {.waits_for = Waiting::announcement};
   return next_cell_for_all(std::max(from, rested - context_.pace.period / 2), length, true);

@@ -1,5 +1,7 @@
 #include "device/mac/queue.h"
 
+#include "common/base/invariant.h"
+
 namespace meshtime {
 namespace {
 
@@ -58,6 +60,9 @@ bool Queue::add(Outbound message, bool is_favoured) {
 }
 
 void Queue::finish(const Outbound& message, bool delivered) {
+  if (!invariant(&message >= waiting_.data() && &message < waiting_.data() + waiting_.size(),
+                 "a message is finished once"))
+    return;
   report(message.token, delivered);
   waiting_.erase(waiting_.begin() + (&message - waiting_.data()));
   freed_ = true;
