@@ -1,5 +1,7 @@
 #include "device/mac/access.h"
 
+#include "common/base/invariant.h"
+
 namespace meshtime {
 namespace {
 
@@ -19,11 +21,6 @@ std::size_t pair_of(std::uint8_t channel) {
   return channel / 2U % std::tuple_size_v<decltype(Station::loss_permille)>;
 }
 
-// Notices are many, and nobody waits for them.
-Priority share_of(const Outbound& message) {
-  return message.kind == MessageKind::map && is_low(message.priority) ? Priority::bulk : message.priority;
-}
-
 }  // namespace
 
 Way Access::way_to(const Station* station, Uptime now) const {
@@ -40,6 +37,17 @@ bool Access::can_find(const Station& station) const {
 
 bool Access::hurries(const Outbound& message) const {
   return context_.ratings.bit_rate != 0 && context_.pace.slot < kSlowSlot && !is_low(message.priority);
+}
+
+// News that votes wait behind goes as they would. Notices are many, and nobody waits for them.
+Share Access::share_of(const Outbound& message) const {
+  const auto is_vote_there = [&](const Outbound& each) {
+    return each.to == message.to && each.kind == MessageKind::votes;
+  };
+  if (message.priority == Priority::groups)
+    return std::ranges::any_of(queue_.all(), is_vote_there) ? Share::votes : Share::news;
+  if (!is_low(message.priority)) return message.priority == Priority::alarms ? Share::alarms : Share::stamps;
+  return is_paced(message.priority) || message.kind == MessageKind::map ? Share::records : Share::health;
 }
 
 // A few relays carry a whole district's records to a gateway, so equal shares would starve it. Its one radio
@@ -82,7 +90,8 @@ Nanos Access::cell_gap(const Station& station, Uptime at) const {
   return context_.hopping.cell_gap(at < station.alert_until || (!station.sleeps && is_known));
 }
 
-// Rests allow for the rivals for the air. Those for this receiver show only as failures in a row.
+// Rivals for this receiver widen it, which show only as failures in a row. So do those for the air, or all
+// whose rests end together would call together.
 double Access::window(const Outbound& message, const Station& station, Nanos step) const {
   // A sleeper's cells are far apart, so a stamp that waits for one tries most of them.
   const bool is_pressing = message.priority != Priority::groups && step == context_.pace.cell_gap;
@@ -94,7 +103,13 @@ double Access::window(const Outbound& message, const Station& station, Nanos ste
   // On free air the first failures are mere losses.
   const bool is_free = message.priority == Priority::stamps && station.demand == Demand::none;
   const double failures = station.failures + station.drops / 2.0 - (is_free ? kMereLosses : 0);
-  return std::clamp(1 + failures * widening, 1.0, widest);
+  const Pace& pace = context_.pace;
+  const auto call = static_cast<double>(context_.exchange_time(kAnswerBytes));
+  const double for_air =
+      std::min(contention.parts(share_of(message)) * call, static_cast<double>(pace.period) / 3);
+  const double between_beacons = 1 - static_cast<double>(context_.packed) / static_cast<double>(pace.slots);
+  return std::max(std::clamp(1 + failures * widening, 1.0, widest),
+                  for_air * between_beacons / static_cast<double>(step));
 }
 
 // What worked last time; else what its beacons suggest; else each likely value in turn.
@@ -189,8 +204,12 @@ Chance Access::next_call(const Outbound& message, const Station* station, Uptime
   }
   if (station != nullptr && !context_.needs_cell(*station))
     return next_moment(rested, length, window(message, *station, length), true);
-  if (station != nullptr)
-    return next_cell(*station, rested, length, window(message, *station, cell_gap(*station, rested)));
+  if (station != nullptr) {
+    const Chance chance =
+        next_cell(*station, rested, length, window(message, *station, cell_gap(*station, rested)));
+    invariant(chance.at >= rested, "no call is made during its rest");
+    return chance;
+  }
   if (!message.body) return next_cell_for_all(from, length, false);
   if (!announced_) return {.waits_for = Waiting::announcement};
   return next_cell_for_all(std::max(from, rested - context_.pace.period / 2), length, true);
@@ -264,7 +283,7 @@ Nanos Access::hop_time(std::size_t bytes, Nanos frames, Uptime now) const {
                      frames * (context_.exchange_time(0) + context_.pace.notice);
   // Up to four times that, so that stamps share entries.
   const Nanos busy = std::max<Nanos>(overheard_until_ - now, 0);
-  const auto rests = static_cast<Nanos>((contention.parts(Priority::stamps) - 1) *
+  const auto rests = static_cast<Nanos>((contention.parts(Share::stamps) - 1) *
                                         static_cast<double>(context_.exchange_time(kAnswerBytes)));
   return calm + calm * busy / (context_.pace.period / 6) + std::min(rests, context_.pace.period / 4);
 }
