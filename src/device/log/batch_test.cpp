@@ -6,7 +6,6 @@
 #include "device/log/stamps/log_writer.h"
 #include "device/log/test_mesh.h"
 #include "device/record/lean_bearing.h"
-#include "device/record/testimony.h"
 
 namespace meshtime {
 namespace {
@@ -76,7 +75,7 @@ struct Ends {
       Receipt receipt = fitted({writer.log(), stored.parcel.seq, stored.parcel.hash, holder});
       receipt.reading.age = held.ns - counter;
       if (is_odd) receipt.interval = {held, held + 70'000};
-      receipt = fitted(with_rough_arrival(receipt));
+      receipt = fitted(receipt);
       if (!is_odd || !one_in(5)) receipt.before = ends[holder];
       if (is_odd && one_in(30)) receipt = {receipt.log, receipt.seq, receipt.hash, holder, {}, {}, 1};
       receipt.signature = ed25519().sign(test_key(holder), signed_bytes(receipt));

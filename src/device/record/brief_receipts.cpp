@@ -1,35 +1,30 @@
 #include "device/record/brief_receipts.h"
 
-#include <bit>
-
-#include "device/record/testimony.h"
-
 namespace meshtime {
 namespace {
 
 template <class T>
-std::optional<Interval<Nanos>> in_units(const std::optional<Interval<T>>& bounds, Nanos unit) {
+std::optional<Interval<Nanos>> in_micros(const std::optional<Interval<T>>& bounds) {
   if (!bounds) return std::nullopt;
-  return Interval<Nanos>{bounds->earliest.ns / unit, bounds->latest.ns / unit};
+  return Interval<Nanos>{bounds->earliest.ns / kMicrosecond, bounds->latest.ns / kMicrosecond};
 }
 
-bool is_in_range(Interval<Nanos> bounds, Nanos unit) {
-  const Nanos most = kMaxReceiptMicros * kMicrosecond / unit;
-  return -most <= bounds.earliest && bounds.earliest <= bounds.latest && bounds.latest <= most;
+bool is_in_range(Interval<Nanos> bounds) {
+  return -kMaxReceiptMicros <= bounds.earliest && bounds.earliest <= bounds.latest && bounds.latest <= kMaxReceiptMicros;
 }
 
-/// Codes a holder's bounds, in multiples of `unit`. Returns how far they lay from `near`, or else `guess`.
+/// Codes a holder's bounds, in microseconds. Returns how far they lay from `near`, or else `guess`.
 template <class T>
 Interval<Nanos> code_bounds(BitCoder& coder, std::optional<Interval<T>>& said,
-                            std::optional<Interval<Nanos>> near, Interval<Nanos> guess, Nanos unit,
+                            std::optional<Interval<Nanos>> near, Interval<Nanos> guess,
                             Odds& as_stated, Scale& scale) {
   if (coder.flag(said.has_value() == near.has_value(), as_stated) != near.has_value()) return guess;
-  const Interval<Nanos> given = in_units(said, unit).value_or(Interval<Nanos>{});
+  const Interval<Nanos> given = in_micros(said).value_or(Interval<Nanos>{});
   const Nanos earliest =
       coder.step(given.earliest, near.value_or(Interval<Nanos>{}).earliest + guess.earliest, scale);
   const Nanos latest = coder.step(given.latest, near ? near->latest + guess.latest : earliest, scale);
-  if (!coder.require(is_in_range({earliest, latest}, unit))) return guess;
-  said = {{earliest * unit}, {latest * unit}};
+  if (!coder.require(is_in_range({earliest, latest}))) return guess;
+  said = {{earliest * kMicrosecond}, {latest * kMicrosecond}};
   return near ? Interval<Nanos>{earliest - near->earliest, latest - near->latest} : guess;
 }
 
@@ -43,9 +38,8 @@ void ReceiptCoder::code_testimony(BitCoder& coder, Receipt& receipt, const Entry
     receipt.gain_ppm = gain_ppm_ = coder.step(receipt.gain_ppm, gain_ppm_, gains_);
   if (!coder.require(-kMaxGainPpm <= gain_ppm_ && gain_ppm_ <= kMaxGainPpm)) return;
 
-  const auto code_scale = [&](auto& said, const auto& near, Miss guess, std::size_t scale,
-                              Nanos unit = kMicrosecond) {
-    return code_bounds(coder, said, in_units(near, unit), guess, unit, is_as_stated_.at(scale),
+  const auto code_scale = [&](auto& said, const auto& near, Miss guess, std::size_t scale) {
+    return code_bounds(coder, said, in_micros(near), guess, is_as_stated_.at(scale),
                        edges_.at(scale));
   };
   code_scale(reading.true_interval, stated.true_interval, {}, 0);
@@ -56,20 +50,13 @@ void ReceiptCoder::code_testimony(BitCoder& coder, Receipt& receipt, const Entry
   const auto beyond = [](Nanos miss) { return std::clamp(miss, -kMaxReceiptMicros, kMaxReceiptMicros); };
   run.beyond_group = {beyond(mesh.earliest - group.earliest), beyond(mesh.latest - group.latest)};
 
-  Nanos unit = kMicrosecond;
+  Nanos later = 0;
   if (coder.flag(reading.age.has_value(), has_age_)) {
-    const Nanos given = reading.age.value_or(0);
-    const Nanos rough = with_rough_arrival(receipt) == receipt ? arrival_unit(given) : kMicrosecond;
-    const auto doublings =
-        static_cast<std::size_t>(std::countr_zero(static_cast<std::uint64_t>(rough / kMicrosecond)));
-    unit <<= coder.count(doublings, kRoughestArrival, roughness_, kRoughestArrival);
-    const Nanos units = coder.step(given / unit, age_ / unit, ages_);
-    if (!coder.require(is_in_range({units, units}, unit))) return;
-    reading.age = age_ = units * unit;
+    later = age_ = coder.step(reading.age.value_or(0) / kMicrosecond, age_, ages_);
+    if (!coder.require(is_in_range({later, later}))) return;
+    reading.age = later * kMicrosecond;
   }
-  const Nanos later = reading.age.value_or(0) / unit;
-  code_scale(receipt.interval, reading.interval ? reading.interval : stated.interval, {later, later}, 3,
-             unit);
+  code_scale(receipt.interval, reading.interval ? reading.interval : stated.interval, {later, later}, 3);
 }
 
 std::size_t ReceiptCoder::code_run(BitCoder& coder, const Receipt& receipt, std::size_t guess) {

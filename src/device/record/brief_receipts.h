@@ -41,12 +41,12 @@ class ReceiptCoder {
   std::vector<Run> runs_;
   std::vector<std::pair<Receipt, std::size_t>> coded_;  ///< Each with its run.
   std::size_t count_ = 2;
-  Nanos age_ = 0;
+  Nanos age_ = 0;  ///< In microseconds.
   std::int64_t gain_ppm_ = 0;
   std::uint32_t era_ = 0;
-  Scale counts_, places_{1}, eras_, gains_{2}, ages_{7}, roughness_;
+  Scale counts_, places_{1}, eras_, gains_{2}, ages_{17};
   /// For true, group and mesh time at the reading, and for `held`.
-  std::array<Scale, 4> edges_{Scale(4), Scale(3), Scale(1), Scale(1)};
+  std::array<Scale, 4> edges_{Scale(4), Scale(3), Scale(1), Scale(2)};
   std::array<Odds, 4> is_as_stated_{kMostly, kMostly, kMostly, kMostly};
   Odds extends_{200}, has_age_ = kMostly;
 };

@@ -1,14 +1,11 @@
 #include "device/record/testimony.h"
 
-#include <bit>
-
 namespace meshtime {
 namespace {
 
 /// A receipt says nothing of a reading further than this from the first stamp's.
 constexpr Nanos kFurthestReading = 1000 * kSecond;
 constexpr Nanos kMillion = 1'000'000;
-constexpr Nanos kUnitsInAnAge = 32;
 
 std::optional<Nanos> step_from_first(const Entry& entry, const Stamp& stamp) {
   const Counter first = entry.stamps.front().answer.counter;
@@ -114,22 +111,7 @@ Receipt testify(const Entry& entry, const Digest& hash, DeviceId holder, const A
     vouch(receipt, entry, era, seen);
     receipt.reading.age = on_arrival.counter - seen.front().answer.counter;
   }
-  return fitted(with_rough_arrival(fitted(receipt)));
-}
-
-Nanos arrival_unit(Nanos age) {
-  const Nanos unit = std::clamp(age / kUnitsInAnAge, kMicrosecond, kMicrosecond << kRoughestArrival);
-  return static_cast<Nanos>(std::bit_floor(static_cast<std::uint64_t>(unit / kMicrosecond))) * kMicrosecond;
-}
-
-Receipt with_rough_arrival(Receipt receipt) {
-  std::optional<Nanos>& age = receipt.reading.age;
-  if (!age) return receipt;
-  age = divide_up(*age, arrival_unit(*age)) * arrival_unit(*age);
-  const Nanos unit = arrival_unit(*age);
-  if (auto& held = receipt.interval)
-    held = {{divide_down(held->earliest.ns, unit) * unit}, {divide_up(held->latest.ns, unit) * unit}};
-  return receipt;
+  return fitted(receipt);
 }
 
 ReadingBounds bounds_at_stamp(const Receipt& receipt, const Entry& entry, std::size_t index) {

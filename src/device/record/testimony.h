@@ -17,13 +17,6 @@ using AnswerFor = std::function<std::optional<Answer>(Counter)>;
 Receipt testify(const Entry& entry, const Digest& hash, DeviceId holder, const Answer& on_arrival,
                 const AnswerFor& answer_for);
 
-/// When an entry arrived is stated in multiples of a 32nd of its age or less: a microsecond, doubled up to so
-/// many times.
-inline constexpr unsigned kRoughestArrival = 10;
-Nanos arrival_unit(Nanos age);
-/// A fitted receipt, with its age and its `interval` rounded outward to that.
-Receipt with_rough_arrival(Receipt receipt);
-
 /// What the receipt says of the counter reading of one of the entry's stamps.
 ReadingBounds bounds_at_stamp(const Receipt& receipt, const Entry& entry, std::size_t index);
 
