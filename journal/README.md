@@ -58,7 +58,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [How a beacon is authenticated](air/beacon-authentication.md) | A MAC for each neighbour replaces the signature, so a beacon fits one frame: 92 µs and 1.07 mA, against 163 and 1.51. | Stands. |
 | [How the radio sleeps](air/sleeping.md) | Short, frequent listening windows took the median device from 5.15 mA to 1.07. | Partly replaced: [each device's own cells](air/one-owner-of-the-air.md) took the place of shared windows. |
 | [Late stamps in a mine's first minutes](air/the-first-minutes.md) | No trial got a mine's first stamps clear in time without costing its time, so none was kept. | Stands. |
-| [Leaner calls](air/leaner-calls.md) | Seven shares of the air became one rest for each class, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in. | Stands. |
+| [Leaner calls](air/leaner-calls.md) | Most special cases in sharing the air are gone, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in. | Stands. |
 | [More echoes in a small frame](air/echoes-in-small-frames.md) | Shorter echoes make room for eight partners, which took a crowd from 228 µs to 101. | Stands. |
 | [More neighbours than a beacon can serve](air/crowds.md) | A device in a crowd exchanges time only with the partners nearest in number, so 16 neighbours no longer stop the time. | Partly replaced: small frames now serve [eight partners](air/echoes-in-small-frames.md), not six. |
 | [One owner of the air](air/one-owner-of-the-air.md) | One layer schedules all traffic, with cells and channels by each device's own uptime. The rival never synchronized on the working radio. | Partly replaced: [trains](air/trains.md) and [counted rivals](air/counted-rivals.md) took the place of its transfers and back-off. |
