@@ -421,6 +421,8 @@ void Topology::note_gap(const net::Path& path, DeviceId last) {
 }
 
 void Topology::note_failure(const net::Heading& heading) {
+  // Batches that were out together are one trial of their way, and say nothing of its end.
+  if (heading.follows_a_route() && heading.lane.number != lane_ && failures_ > 0) return;
   avoided_ = heading.ahead.front();
   lane_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
   // The holder itself may be the cause.
