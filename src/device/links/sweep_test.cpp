@@ -29,5 +29,20 @@ TEST(Sweep, DevicesSpeakCloseTogetherInOrderOfDepthAndThenStayPut) {
   EXPECT_EQ(slots(), settled);
 }
 
+TEST(Sweep, ADeviceThatItsSlotLeavesWithOneNeighbourTriesAnother) {
+  TestTunnel tunnel(10);
+  tunnel.reach = 2;
+  tunnel.run(kSettling);
+  // So it is when two speak at once.
+  tunnel.tap = [&, slot = tunnel.nodes[9].spoken.timing.slot](DeviceId from, DeviceId to,
+                                                              const Bytes& /*body*/) {
+    return std::minmax({from, to}) != std::pair(7U, 9U) || tunnel.nodes[9].spoken.timing.slot != slot;
+  };
+  int in_touch = 0;
+  for (int second = 0; second < 100; ++second, tunnel.run(kSecond))
+    in_touch += second > 20 && tunnel.in_touch(9, 7) ? 1 : 0;
+  EXPECT_GT(in_touch, 0);
+}
+
 }  // namespace
 }  // namespace meshtime
