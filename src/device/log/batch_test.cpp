@@ -161,6 +161,26 @@ TEST(Batch, ThatIsDamagedOnItsWayGivesNoEntryOrReceiptThatWasNotSigned) {
   }
 }
 
+TEST(Batch, ThatIsForgedCostsItsReaderNoMoreThanItsFirstEntry) {
+  for (const Form form : {Form::whole, Form::packed}) {
+    Ends ends(1);
+    ends.is_odd = false;
+    // Under another's number, with the key of device 1.
+    Context forger{{2, 9, test_key(1), ends.mesh.roster}, ends.mesh.nodes[2], ends.mesh.nodes[2].air, {}};
+    LogWriter writer(forger, Stream::stamps);
+    std::vector<StoredEntry> entries;
+    while (entries.size() < 40) entries.push_back({writer.seal({}, {})});
+    const auto work_for = [&](std::size_t count) {
+      const Bytes bytes = ends.write(std::span(entries).first(count), form);
+      Thread thread{writer.log()};
+      const std::uint64_t before = sha256_work();
+      EXPECT_FALSE(read_entries(bytes, thread, ends.receiver));
+      return sha256_work() - before;
+    };
+    EXPECT_LE(work_for(entries.size()), work_for(1));
+  }
+}
+
 TEST(Batch, OfABacklogTakesLittleMoreThanItsSignaturesAndDigests) {
   Ends ends(1);
   ends.is_odd = false;

@@ -36,7 +36,7 @@ std::optional<StoredEntry> read_packed(Reader& in, Thread& thread, const Context
   }
   thread.blobs = blobs;
   auto open = open_entry(make_blob({packed.begin(), packed.end()}, context.scheme()), std::move(blobs),
-                         context.roster(), Check::none);
+                         context.roster());
   if (!open) return std::nullopt;
   StoredEntry entry{std::move(*open)};
   for (std::size_t left = in.varint(kMaxReceiptsSent); left > 0; --left) {
@@ -47,21 +47,22 @@ std::optional<StoredEntry> read_packed(Reader& in, Thread& thread, const Context
   return in.ok() ? std::optional(std::move(entry)) : std::nullopt;
 }
 
-std::optional<OpenedEntry> read_brief(BitCoder& coder, BriefCoder& brief, const LogId& log,
-                                      Context& context) {
+std::optional<OpenedEntry> read_brief(BitCoder& coder, BriefCoder& brief, const LogId& log, Context& context,
+                                      Check check) {
   const CommonParts common{.find = [&](const ShortTag& tag) { return context.find_common(tag); }};
   const std::optional<Entry> entry = brief.read(coder, log, common, context.roster());
   if (!entry) return std::nullopt;
   const Scheme& scheme = context.scheme();
   std::vector<Blob> blobs{make_blob(pack_terms(entry->terms), scheme)};
   for (const SharedBytes& part : entry->parts) blobs.push_back({tag_of(*part, scheme), part});
-  auto open = open_entry(make_blob(pack_entry(*entry, blobs), scheme), blobs, context.roster(), Check::none);
+  auto open = open_entry(make_blob(pack_entry(*entry, blobs), scheme), blobs, context.roster(), check);
   if (open) brief.link(open->parcel.hash);
   return open;
 }
 
 /// The stream puts its brief entries among the packed ones, and adds receipts to both.
-bool read_stream(ByteView bytes, std::vector<StoredEntry>& entries, Thread& thread, Context& context) {
+bool read_stream(ByteView bytes, std::vector<StoredEntry>& entries, Thread& thread, Context& context,
+                 Check check) {
   BitCoder coder(bytes);
   const bool goes_on = coder.flag(false);
   if (goes_on && !thread.brief) return false;
@@ -71,7 +72,7 @@ bool read_stream(ByteView bytes, std::vector<StoredEntry>& entries, Thread& thre
   std::vector<std::size_t> owners;
   for (std::size_t place = 0; place == 0 || coder.flag(false, kHasMore); ++place) {
     if (!coder.flag(false, kIsPacked)) {
-      auto open = read_brief(coder, *brief, thread.log, context);
+      auto open = read_brief(coder, *brief, thread.log, context, check);
       if (!open) return false;
       entries.insert(entries.begin() + static_cast<std::ptrdiff_t>(place), {std::move(*open)});
       thread.brief = brief;
@@ -172,11 +173,13 @@ std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thr
     if (!entry) return std::nullopt;
     entries.push_back(std::move(*entry));
   }
-  if (!in.done() && !read_stream(in.rest(), entries, further, context)) return std::nullopt;
+  // Entries can be far larger than their batch, so a stranger's forgery must fail at its first.
+  const Check check = checks == Checks::each ? Check::signature : Check::none;
+  if (!in.done() && !read_stream(in.rest(), entries, further, context, check)) return std::nullopt;
   const DeviceId issuer = thread.log.device;
-  for (auto one = entries.begin(); one != entries.end(); ++one) {
+  for (auto one = entries.begin(); check == Check::none && one != entries.end(); ++one) {
     const bool is_linked = one + 1 != entries.end() && one[1].entry.previous == one->parcel.hash;
-    if ((checks == Checks::each || !is_linked || one->entry.is_urgent()) &&
+    if ((!is_linked || one->entry.is_urgent()) &&
         !context.roster().verify_past(issuer, signed_bytes(issuer, one->payload), one->entry.signature))
       return std::nullopt;
   }
