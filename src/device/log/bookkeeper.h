@@ -2,7 +2,7 @@
 //
 //   `issuer` signs it into an entry, which `store` syncs;
 //   `near` has two neighbours' `holder`s sign for that, and the client is answered;
-//   `mover` sends it on, through `archives` or to a far holder, as copies/debts.cpp says;
+//   `sender` sends it on, through `archives` or to a far holder, as copies/debts.cpp says;
 //   `watch` and `archive_watch` ask again who has it;
 //   `ledger` dates their answers, and says from them whether it is exposed, and what it is owed;
 //   `pruner` erases it, once archives prove that they have it.
@@ -11,10 +11,9 @@
 #pragma once
 
 #include "device/log/copies/clearance.h"
-#include "device/log/copies/left_behind.h"
-#include "device/log/copies/mover.h"
-#include "device/log/copies/overdue_copies.h"
+#include "device/log/copies/hand_over.h"
 #include "device/log/copies/relapses.h"
+#include "device/log/copies/sender.h"
 #include "device/log/exchange/scrubber.h"
 #include "device/log/stamps/journal.h"
 #include "device/log/stamps/stamp_issuer.h"
@@ -41,37 +40,36 @@ class Bookkeeper {
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes, network.lifeline};
   Topology topology{context, network.surroundings};
-  Ledger ledger{context,
-                store,
-                network.surroundings,
-                topology,
-                {.on_issuer_absent = [this](const LogId& log) { archive_watch.adopt(log); },
-                 .on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
-  ArchiveWatch archive_watch{context, store, archives, ledger, [this](const LogId& log) { mover.wake(log); }};
+  Ledger ledger{context,  store,    network.surroundings,
+                topology, archives, {.on_issuer_lost = [this](const LogId& log) { inherit(log); }}};
+  ArchiveWatch archive_watch{context, store, archives, ledger,
+                             [this](const LogId& log) { sender.wake(log); }};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   CatchUp catch_up{context, store, restorer, network.surroundings};
   KeyBook keys{context, store};
   TryFinder finder{context, store, keys, catch_up};
   Pruner pruner{context, store, archives, archive_watch, keys};
-  Holder holder{context,
-                store,
-                pruner,
-                network.forwarder,
-                {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
-                 .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
-                 .neighbour_lists = [this] { return network.surroundings.signed_lists(); },
-                 .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); }}};
+  Holder holder{
+      context,
+      store,
+      pruner,
+      network.forwarder,
+      {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
+       .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
+       .neighbour_lists = [this] { return network.surroundings.signed_lists(); },
+       .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); },
+       .on_handed_over = [this](const Place& place, std::optional<DeviceId> lead) { take_over(place, lead); },
+       .spread = [this](const LogId& log) { return ledger.proven_spread(log); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
-  OverdueCopies overdue{context, store};
-  LeftBehind left_behind{context, store};
   HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
                     ledger,  archive_watch};
+  HandOver hand_over{context, store, replicator, topology, archives, ledger, watch};
   Relapses relapses{context, store, replicator, ledger};
-  Mover mover{context,       store,
-              replicator,    network.surroundings,
-              topology,      archives,
-              archive_watch, watch,
-              ledger,        [this] {
+  Sender sender{context,       store,
+                replicator,    network.surroundings,
+                topology,      archives,
+                archive_watch, watch,
+                ledger,        [this] {
         return issuer.sign_checkpoint(); }};
   Clearance clearance{context, ledger, watch, archive_watch};
   Scrubber scrubber{context, store, restorer};
@@ -85,6 +83,7 @@ class Bookkeeper {
   void on_entry(const LogId& log);
   void on_damage(const LogId& log);
   void inherit(const LogId& log);
+  void take_over(const Place& place, std::optional<DeviceId> lead);
   void on_copy_lost();
   void on_shrunk(DeviceId neighbour);
   void on_checkpoint(const Checkpoint& checkpoint);
