@@ -1,6 +1,6 @@
 # Leaner calls
 
-Seven shares of the air became one rest for each class, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in.
+Most special cases in sharing the air are gone, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in.
 
 This follows [the first trials](bursts-and-lots.md), and replaces most of the special cases in [counted rivals](counted-rivals.md) and [calls that meet](calls-that-meet.md).
 
@@ -36,13 +36,14 @@ One run differs from the next by more than most changes gain. So they were tried
 | timed trains to a receiver that is awake on one channel | `TIMED` | archived +35, delay -14 |
 | receipts do not rest | `REPLY` | delay -26 on the dense level, -18 on one channel |
 | short answers ride on any burst to their receiver | `RIDE`, for that class alone | lossy crowd: the time's delay -11, archived +12 |
-| the time weighs 4.5 alarms | | lossy crowd: median wait -19, within the noise |
+| lots for cells that widen with the rivals, beside the rests | `AIRLOT` | delay +1 to +29, but see the last of the wrong guesses |
+| stamps rest three times as long while a missing lease waits for air | | lossy crowd, six seeds: a time after 101 s for 128, and the same waits |
+| records take as much air as the rest, except in a crowd | `RECFILL` | gateway on four channels: archived +10, median wait +9 |
 | a wider window after each failure, but a stamp's first two on free air | `WHI` | delay -11 in the blast, +9 at the gateway; -8 in calm for the exception |
 
 | dropped | variable | effect of having it |
 | --- | --- | --- |
 | no rests for stamps, only lots | `RESTHI=0` | p99 wait +13 in the blast; archived -37 on the dense level |
-| a window that widens with the rivals, beside the rests | `AIRLOT` | delay +1 to +29 |
 | calls staggered by 0.2 or 0.4 ms | `STAG=2` | delay -1 to -10, for 5% more current, in calm too. Only for receivers that tell of a queue: nothing |
 | both ends alert for 0.3 s; alert while it has a queue | `ALERT`, `DEMSTIR` | within the noise |
 | records wait while a stamp is out | `PRESS` | delay -7, records -2 at the gateway. It stays only where frames are queued |
@@ -55,8 +56,28 @@ One run differs from the next by more than most changes gain. So they were tried
 | on one channel, more cells in place of listening throughout | `OVERHEAR=0` | half the current under load, but delay +25 and archived -37 |
 | a receiver waits less after answering a call | `LINGER` | delay +5 |
 
+## A second pass
+
+Each remaining rule was then taken out in turn, in 20 or 24 runs on a later build.
+
+| rule | effect of having it | |
+| --- | --- | --- |
+| a burst turns round, so that the receiver's messages go back with no call | delay -10 to -21; records +20 at the gateway | kept |
+| records may go back so even while a stamp is out | `small-dense.toml`: clear in a minute +22, delay -5 | added |
+| a caller keeps off only the slots that its receiver names, and not up to 13 on each side as well | the same mine: clear +21, delay -8 | added |
+| records rest 16 times as long while a missing lease waits for air, not twice | the same mine: the time comes 14 sooner, and clear +24 | kept |
+| three times the air for records | the same mine: no more records, and p99 wait +24 | not added |
+| four messages a round make a sleeper alert, not eight | delay -11 to -14 under load, for 2% of the calm current | kept |
+| overheard stamps, and rests, lengthen the estimate of a hop, so that more stamps share an entry | delay -30 on one channel; -8 on four | kept |
+| a receiver waits 2 ms for a repeat after its last answer | delay -6 | kept |
+| shorter bursts on few channels; no burst before a long rest | none | deleted |
+
+So what is dear is finding a neighbour, and the gains all come of using a contact more fully. On 16 channels the rests do not limit records at all.
+
 ## Wrong guesses
 
 - **That calls which start together were the thing to cure.** They are a quarter of the votes' calls in calm, as two carriers wake together. But they are a tenth of the rest, and callers on two sides of a receiver cannot sense each other however they are staggered.
 - **That a pair of channels can be judged against its link's mean.** A busy receiver makes every pair look worse than its slower mean, so all were passed over, and the time's messages took twice as long in a lossy crowd. A pair is now judged against the best.
 - **That a rest can be fixed when it is earned.** On two channels, a round of votes made the demands peak for a second. A stamp sent just then rested for five more, with nobody waiting. Rests are now rescaled whenever the rivals are counted: the p99 wait on five seeds fell from 3.7 s to 1.3, where it had been 1.8 before all of this.
+- **That the time could be one share, with the weight of its votes.** It looked a little better in a lossy crowd on four channels. But news breeds news, and all its senders then claim more than their demands say, so together they overfill the air. A random mine on two channels sent 21 time frames a second for minutes. On three seeds 18% of its stamps were not issued, against 6% before. Votes and news have their own shares again, and six seeds give 5%.
+- **That lots by the number of rivals were needless beside the rests.** They only lengthened a stamp's delay, so they were taken out. But the factorials began after the cold start, and judged waits. Over whole runs the lots are what keeps the time: on six seeds of that two-channel mine, 99% of answers were tight with them and 70% without, and 1% of stamps unissued for 8%. The lossy crowd had its time after 93 s for 128. Quartering the news's air, in their place, gave 91%. They are back.
