@@ -123,8 +123,10 @@ bool HandOver::copy_again() {
   for (const Place from : {cursor_, Place{}}) {
     for (const auto& [log, state] : store_.own_logs()) {
       if (log.stream != Stream::stamps || log < from.log) continue;
+      // While it was off, two archives may have relieved its holders and then been lost.
+      const bool is_owed_there = ledger_.is_dated(log) || !context_.has_two_gateways();
       std::vector<Copy> met = state.copies;
-      std::erase_if(met, [&](const Copy& copy) { return !met_.contains(copy.device); });
+      std::erase_if(met, [&](const Copy& copy) { return !is_owed_there || !met_.contains(copy.device); });
       const Seq young = ledger_.end_of_older(log, kClearWithin);
       const RangeSet unsure =
           (ledger_.assess(log).unspread & state.copied & state.held() & RangeSet(0, young)) -

@@ -131,6 +131,25 @@ TEST(HandOver, AStampGetsAFarCopyOnceAnArchiveIsLostThoughItsHoldersWereRelieved
   }
 }
 
+TEST(HandOver, AStampGetsAFarCopyThoughItsVehicleWasOffWhenArchivesWereLost) {
+  for (const DeviceId lost : {1U, 2U}) {
+    Road road(1, {0, 1});
+    road.is_parked = true;
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    road.run(5 * kSecond);
+    road.stop(kVehicle);
+    road.run(3 * kClearWithin);
+    for (DeviceId gateway = 0; gateway < lost; ++gateway) {
+      road.stop(gateway);
+      road.nodes[gateway].archive = {};
+    }
+    road.start(kVehicle);
+    road.run(6 * kClearWithin);
+    EXPECT_TRUE(road.is_clear(issued)) << lost;
+    EXPECT_FALSE(road.is_reported(issued)) << lost;
+  }
+}
+
 TEST(HandOver, NobodyReportsALateStampInACalmHour) {
   for (const std::set<DeviceId>& gateways : {std::set<DeviceId>{0, kVehicle - 1}, {0}, {}}) {
     Road road(1, gateways);

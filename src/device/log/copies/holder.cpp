@@ -157,8 +157,10 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
             task->receipt = held->receipts[i];
         }
         task->stored_receipt = task->receipt.has_value();
-        if (task->stored_receipt && task->request.wants_receipt && context_.is_vehicle(place.first.device))
+        if (task->stored_receipt && task->request.wants_receipt && context_.is_vehicle(place.first.device)) {
           store_.entrust(place.first, place.second);
+          events_.on_handed_over({place.first, place.second}, task->request.lead);
+        }
         // Each witness of a lost issuer brings its own receipt, and a vehicle its other holder's.
         const DeviceId asker = task->challenge.asker;
         const bool is_from_its_vehicle = asker == place.first.device && context_.is_vehicle(asker) && same &&
