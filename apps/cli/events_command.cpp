@@ -308,34 +308,39 @@ class Follower {
     }
   }
 
-  [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each, const std::string& id = {}) const {
-    const Stamp& stamp = each.stamp;
+  [[nodiscard]] Json head_of(std::string_view kind, const std::string& id) const {
     const std::string cursor =
         to_string(position_) + (told_.sum() == 0 ? "" : kSumMark + std::to_string(told_.sum()));
-    Json line = with_cargo(Json::object()
-                               .set("kind", kind)
-                               .set("cursor", cursor)
-                               .set("id", id.empty() ? to_string(each.id) : id),
-                           stamp.data, stamp.urgent);
-    line.set("label", stamp.label)
-        .set("digest", to_hex(stamp.digest))
+    return Json::object().set("kind", kind).set("cursor", cursor).set("id", id);
+  }
+
+  [[nodiscard]] Json verdict_of(const Arrived& each) const {
+    return Json::object()
         .set("device", each.issuer)
         .set("name", inquiry::issuer_name(*each.entry, *archive_.roster()))
         .set("caution", each.verdict.caution)
         .set("in_doubt", each.verdict.in_doubt)
-        .set("judged", each.is_judged)
+        .set("judged", each.is_judged);
+  }
+
+  [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each, const std::string& id = {}) const {
+    const Stamp& stamp = each.stamp;
+    Json line = with_cargo(head_of(kind, id.empty() ? to_string(each.id) : id), stamp.data, stamp.urgent);
+    line.set("label", stamp.label)
+        .set("digest", to_hex(stamp.digest))
+        .take_fields(verdict_of(each))
         .take_fields(to_json(stamp.answer));
     return line;
   }
 
   /// A consumer that takes every line for an event finds each field, but no id that it has, and no reading
-  /// or alarm to act on again. One that asks for news has always had the event's id there.
+  /// or alarm to act on again. One that asks for news gets the verdict alone, under the event's id.
   [[nodiscard]] Json news_of(std::string_view kind, Arrived event) const {
+    const std::string id = to_string(event.id);
+    if (wants_news_) return head_of(kind, id).take_fields(verdict_of(event)).set("event", id);
     event.stamp.data.reset();
     event.stamp.urgent = false;
-    const std::string id = to_string(event.id);
-    return line_of(kind, event, wants_news_ ? id : fmt::format("{}/{}/{}", id, kind, to_hex(random_word())))
-        .set("event", id);
+    return line_of(kind, event, fmt::format("{}/{}/{}", id, kind, to_hex(random_word()))).set("event", id);
   }
 
   const Arguments& arguments_;

@@ -30,3 +30,5 @@ def case(folder: Path) -> None:
     told += meshtime.events(archive, told[-1]["cursor"], news=True)
     require(any(line["caution"] for line in told if line["id"] == last.id),
             "a consumer is never told the caution on a buried device's last stamp")
+    whole = [line["kind"] for line in told if line["id"] == last.id and {"data", "digest", "status"} & set(line)]
+    require(whole == ["event"], f"the event seems to come again, as {whole}")
