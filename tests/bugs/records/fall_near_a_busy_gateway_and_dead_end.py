@@ -1,15 +1,9 @@
-"""A fall near a gateway that cannot keep up takes only the stamps of its last minute, even at a dead end."""
+"""A fall near a busy gateway takes only the stamps of its last minute, even at a dead end."""
 
 from pathlib import Path
 
-from rig import require
-
-from _falls import old_stamps_lost
-
-MOST_LOST = 700  # By the open bug.
+from _falls import require_only_the_last_minute_lost
 
 
 def case(folder: Path) -> None:
-    lost = old_stamps_lost("_busy_gateway_and_dead_end.toml", 500, folder, "--set", "load.stamps_per_s=6")
-    require(lost <= MOST_LOST, f"the fall takes {lost} old stamps, which is more than is known")
-    require(not lost, f"{lost} stamps that were over a minute old are lost")
+    require_only_the_last_minute_lost("_busy_gateway_and_dead_end.toml", 500, folder, "--set", "load.stamps_per_s=6")
