@@ -37,7 +37,7 @@ detect_us = 160
 def case(folder: Path) -> None:
     with running(folder, f"main,portal,,{30 * (SIZE - 1)}", SCENARIO, SIZE) as devices:
         clients = [meshtime.Client(device) for device in devices]
-        until(lambda: time.sleep(1) or all(status(device)["status"] == "synchronized" for device in devices[::5]),
+        until(lambda: time.sleep(1) or all(status(each).get("status") == "synchronized" for each in devices[::5]),
               "a time")
         time.sleep(45)
         issued, ended = [], threading.Event()
