@@ -20,13 +20,17 @@ Six known wrong answers seemed each to need a new format, and three redesigns ne
 | identities of archives and shelves | a file in each | `.identity`, the giver's list of keepers, and a flag in the mirror's question |
 | one mesh time in the timeline | a column | `time_ns`, and version 6 of a bundle's pages |
 
+## What the record path changed
+
+No stored format. The radio's first byte and the cable's have new values, so 0.6 and 0.7 do not hear each other, and a mine is upgraded in one visit. In a test of eight daemons the time was away for 30 s. The first byte had no higher value left, so it took those of 0.2 and 0.3, which never run beside this version.
+
+A batch is one range-coded stream, a request can name the holder that leads for a vehicle, and a statement can say what is spread. The charter and the bearing have their fields for forks and guards, and both verifiers read them.
+
 ## What is still open
 
 These may change the same formats again before 0.7 is released, with no reader kept for the state between:
 
-- **Evidence and the charter**, for [succession](../time/a-successor-carries-on.md). Devices of 0.6 cannot read those charters, which safety needs. That is the break of the radio, and it ends upgrading a device at a time from 0.6.
-- **Batches on the air**, to halve a stamp's bytes. Stored records must still come back byte for byte.
+- **Evidence and the charter**, for [succession](../time/a-successor-carries-on.md). Devices of 0.6 cannot read those charters, which safety needs.
 - **Vehicles as clients**: their question, its answers and their evidence.
 - **Notes of `reconcile`** that solve both sides of a split.
-
-Once the radio breaks, the code that only serves neighbours of 0.5 and 0.6 goes, with the extras that it reads.
+- **A backup's `sources`**, which do not say which reading brought each line.

@@ -134,7 +134,7 @@ full archive leaves out stay owed.
 ## Test
 
 `tests/bugs/records/fall_near_a_busy_gateway.py`, `falls_at_a_dead_end_take_few.py`, `receipts_follow_their_record.py` and `records_go_ahead_of_receipts.toml`, and in `src/device/log`, `Upload.OnSlowAirAnEntryGoesAheadOfItsReceipts` and the three that follow it.
-What is left is in `fall_near_a_busy_gateway_and_dead_end.py`. At its four stamps a second, one more byte in an unrelated message turned its seed from passing to failing. So it takes five seeds, and then six stamps a second.
+What was left is in `fall_near_a_busy_gateway_and_dead_end.py`, which passes now, so the open bug has `fall_near_a_swamped_gateway.py`. At its four stamps a second, one more byte in an unrelated message turned its seed from passing to failing. So it takes five seeds, and then six stamps a second.
 
 ## Cost
 

@@ -10,14 +10,15 @@ std::optional<Interval<Nanos>> in_micros(const std::optional<Interval<T>>& bound
 }
 
 bool is_in_range(Interval<Nanos> bounds) {
-  return -kMaxReceiptMicros <= bounds.earliest && bounds.earliest <= bounds.latest && bounds.latest <= kMaxReceiptMicros;
+  return -kMaxReceiptMicros <= bounds.earliest && bounds.earliest <= bounds.latest &&
+         bounds.latest <= kMaxReceiptMicros;
 }
 
 /// Codes a holder's bounds, in microseconds. Returns how far they lay from `near`, or else `guess`.
 template <class T>
 Interval<Nanos> code_bounds(BitCoder& coder, std::optional<Interval<T>>& said,
-                            std::optional<Interval<Nanos>> near, Interval<Nanos> guess,
-                            Odds& as_stated, Scale& scale) {
+                            std::optional<Interval<Nanos>> near, Interval<Nanos> guess, Odds& as_stated,
+                            Scale& scale) {
   if (coder.flag(said.has_value() == near.has_value(), as_stated) != near.has_value()) return guess;
   const Interval<Nanos> given = in_micros(said).value_or(Interval<Nanos>{});
   const Nanos earliest =
@@ -39,8 +40,7 @@ void ReceiptCoder::code_testimony(BitCoder& coder, Receipt& receipt, const Entry
   if (!coder.require(-kMaxGainPpm <= gain_ppm_ && gain_ppm_ <= kMaxGainPpm)) return;
 
   const auto code_scale = [&](auto& said, const auto& near, Miss guess, std::size_t scale) {
-    return code_bounds(coder, said, in_micros(near), guess, is_as_stated_.at(scale),
-                       edges_.at(scale));
+    return code_bounds(coder, said, in_micros(near), guess, is_as_stated_.at(scale), edges_.at(scale));
   };
   code_scale(reading.true_interval, stated.true_interval, {}, 0);
   const Miss group = code_scale(reading.group_interval, stated.group_interval, {}, 1);
