@@ -1,6 +1,6 @@
 # Leaner calls
 
-Most special cases in sharing the air are gone, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in.
+Most special cases in sharing the air are gone, and records now finish their bursts. With leaner batches too, a gateway takes 49, 18 and 10 stamps a second on 16, 4 and 1 channels, where it took 27, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in. The code did not shrink.
 
 This follows [the first trials](bursts-and-lots.md), and replaces most of the special cases in [counted rivals](counted-rivals.md) and [calls that meet](calls-that-meet.md).
 
@@ -73,6 +73,29 @@ Each remaining rule was then taken out in turn, in 20 or 24 runs on a later buil
 | shorter bursts on few channels; no burst before a long rest | none | deleted |
 
 So what is dear is finding a neighbour, and the gains all come of using a contact more fully. On 16 channels the rests do not limit records at all.
+
+## Results
+
+Each is the worst of seeds 101 to 103. The second column has range-coded batches and far copies without rests too. Without those, the calls alone gave 49, 16 and 7 at the gateway, on seeds 1 and 2.
+
+| | b31ac807 | 6c463f88 |
+| --- | --- | --- |
+| a tunnel's gateway is offered 82 stamps a second. It takes, on 16, 4 and 1 channels | 27, 9.6, 5.2 | 49, 18, 9.8 |
+| its p99 wait on 16, s | 2.7 | **3.9** |
+| calm tunnel: median and p99 wait, s; median mA | 0.19, 0.60; 1.02 | 0.17, 0.49; 1.00 |
+| a blast's p99 wait on 16 and 4 channels, s | 2.4, 6.3 | 2.4, 5.3 |
+| dense level on four channels: stamps that wait over 30 s; clear in a minute | 30%; 4% | 14%; 17% |
+
+On one seed, `early-rockburst.toml` had 96.9% clear in a minute, and a p99 wait of 3.7 s over all its stamps.
+
+Two things got worse, beside that wait.
+
+- **After a blast at 25% loss**, 6.5% of the stamps of the next half minute wait over 2 s, for 1.3%, on six seeds. They are at the junction, where far copies now flow: 79% are clear in a minute, for 39%. Holding records back while a stamp is out left 5%, and a third of their air changed nothing. In a factorial, passing over faded channels cost 15% of the mean wait there.
+- **The noisy junction** has its time in 80% of answers on six new seeds, but in 39% on the worst. And a fifth of its stamps are not issued, where an earlier draft that did not yield to the time left 4%.
+
+Calm is near its floor. By estimate, hearing eight beacons, sending one and the base take 0.5 mA, and all cells 0.08. Closer cells would buy 60 ms of the p99 wait for 0.04 mA.
+
+The sending code has fewer rules but as many lines, as owners have interfaces. What is left serves untimed radios, slow links and UDP, or was measured above to gain a tenth or more.
 
 ## Wrong guesses
 
