@@ -58,7 +58,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [How a beacon is authenticated](air/beacon-authentication.md) | A MAC for each neighbour replaces the signature, so a beacon fits one frame: 92 µs and 1.07 mA, against 163 and 1.51. | Stands. |
 | [How the radio sleeps](air/sleeping.md) | Short, frequent listening windows took the median device from 5.15 mA to 1.07. | Partly replaced: [each device's own cells](air/one-owner-of-the-air.md) took the place of shared windows. |
 | [Late stamps in a mine's first minutes](air/the-first-minutes.md) | No trial got a mine's first stamps clear in time without costing its time, so none was kept. | Stands. |
-| [Leaner calls](air/leaner-calls.md) | Most special cases in sharing the air are gone, and records now finish their bursts. A gateway takes 49, 16 and 7 stamps a second on 16, 4 and 1 channels, where it took 31, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in. | Stands. |
+| [Leaner calls](air/leaner-calls.md) | Most special cases in sharing the air are gone, and records now finish their bursts. With leaner batches too, a gateway takes 49, 18 and 10 stamps a second on 16, 4 and 1 channels, where it took 27, 10 and 5. Lots in place of rests, staggered calls and staying alert gained nothing, and are not in. The code did not shrink. | Stands. |
 | [More echoes in a small frame](air/echoes-in-small-frames.md) | Shorter echoes make room for eight partners, which took a crowd from 228 µs to 101. | Stands. |
 | [More neighbours than a beacon can serve](air/crowds.md) | A device in a crowd exchanges time only with the partners nearest in number, so 16 neighbours no longer stop the time. | Partly replaced: small frames now serve [eight partners](air/echoes-in-small-frames.md), not six. |
 | [One owner of the air](air/one-owner-of-the-air.md) | One layer schedules all traffic, with cells and channels by each device's own uptime. The rival never synchronized on the working radio. | Partly replaced: [trains](air/trains.md) and [counted rivals](air/counted-rivals.md) took the place of its transfers and back-off. |
@@ -68,6 +68,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Staying near the limit on a slow, lossy radio](air/slow-radios.md) | Beacons that enclose a neighbour's took a slow, lossy radio from 12 to 19 times its limit to about 4. | Stands. |
 | [Traffic that feeds on its own lateness](air/traffic-that-feeds-on-lateness.md) | Three rules send more when something is late, and changing one at a time cured none. | Replaced by [the budgets](air/budgets-for-late-traffic.md). |
 | [Trains, and queued answers](air/trains.md) | Up to twelve pieces share one answer, which raised a tunnel from 7.6 witnessed stamps a second to 9.1. | Stands. |
+| [Two neighbours in one slot](air/two-in-one-slot.md) | A device that has too few neighbours to join the sweep beside it now tries another slot, after 64 rounds and then ever more seldom. Before, it could stay without the time for good. | Stands. |
 | [Vehicles that gather on a ramp](air/traffic.md) | Serving vehicles in a frame of their own keeps fixed devices tight among five vehicles each, though only 56 to 82% of the vehicles are. | Stands. |
 | [Version 4 of the radio protocol](air/radio-version-4.md) | All of 0.4's changes to the frames went into one version, which narrowed intervals and made the median stamp a sixth slower. | Replaced by the frames of 0.5, with [trains](air/trains.md) and [two instants in a claim](time/two-instants-in-a-claim.md). |
 | [What the new air cost](air/what-the-new-air-cost.md) | Trains and the first back-off made five cases worse, and showed that one seed near its limit proves nothing. | A measurement of its day. |
