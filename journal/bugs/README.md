@@ -306,6 +306,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Devices erased the last copy on the word of a list](records/erased-on-a-list.md)
 - [Exposure was understated after the loss of an issuer or its disk](records/exposure-after-a-loss-is-understated.md)
 - [H326: A liar's many starts kept its neighbours busy](records/h326-many-starts.md)
+- [Half of a pair counted as a far copy after a restart](records/half-a-pair-counted-after-a-restart.md)
 - [Holders forgot that a stamp was exposed again](records/holder-forgets-a-relapse.md)
 - [Holders that kept pausing held a lost issuer's alarm up](records/pausing-holders-hold-an-alarm-up.md)
 - [Items had no arrival, or two](records/items-with-no-arrival.md)

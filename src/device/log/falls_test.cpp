@@ -200,6 +200,40 @@ TEST_P(Heals, InATunnelJustLongerThanAFallEveryStampSpansOneAMinuteAfterTheLastC
   }
 }
 
+TEST_P(Heals, SoDoesEveryStampThatABlackoutCatchesOnItsWay) {
+  Random random(GetParam());
+  const auto length = static_cast<DeviceId>(kFall + 1 + GetParam() % 8);
+  LogMesh mesh(length, GetParam(), {}, static_cast<DeviceId>(2 + random.below(3)));
+  if (GetParam() % 3 == 0) mesh.survey();
+  const auto stamp_everywhere = [&] {
+    for (DeviceId device = 0; device < length; ++device) {
+      mesh.run(random.below(2 * kMillisecond));
+      mesh.stamp(device);
+    }
+  };
+  const auto cut = static_cast<DeviceId>(3 + random.below(length - 5));
+  for (int round = 0; round < 20; ++round) {
+    if (round == 8) mesh.is_parted = [cut](DeviceId a, DeviceId b) { return (a < cut) != (b < cut); };
+    if (round == 19) mesh.is_parted = {};
+    mesh.run(random.below(5 * kSecond));
+    stamp_everywhere();
+  }
+  for (DeviceId device = 0; device < length; ++device) {
+    mesh.run(random.below(kMillisecond));
+    mesh.stop(device);
+  }
+  for (DeviceId device = 0; device < length; ++device) {
+    mesh.run(random.below(200 * kMillisecond));
+    mesh.start(device);
+  }
+  mesh.run(kClearWithin);
+  for (const auto& [ticket, stamp] : mesh.results) {
+    const std::vector<DeviceId> holders = mesh.holders_of(stamp);
+    ASSERT_GE(holders.back() - holders.front(), DeviceId{kFall})
+        << stamp.id << " is on " << testing::PrintToString(holders) << " of " << length;
+  }
+}
+
 TEST_P(Heals, SoDoesEveryStampOfAVehicleThatDrivesToAndFro) {
   Random random(GetParam());
   const auto vehicle = static_cast<DeviceId>(kFall + 2 + GetParam() % 8);

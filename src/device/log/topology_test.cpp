@@ -59,6 +59,25 @@ TEST(Topology, AStampIsSentFurtherOnceTheHolderThatMadeUpForTheDoubtIsDestroyed)
   EXPECT_EQ(mine.mesh.get(30, stamp.id).clear, true);
 }
 
+// The lists on the side of its first far holder cannot be had, so the issuer cannot draw its map again.
+TEST(Topology, OneOfAPairIsNotTakenToBeFarEnoughAfterARestart) {
+  Fork mine(24, 24, 0);
+  LogMesh& mesh = mine.mesh;
+  mesh.stop(20);
+  mesh.run(30 * kSecond);
+  mesh.await(mesh.stamp(16));
+  mesh.run(kClearWithin);
+  for (const DeviceId beyond : {21U, 22U, 23U}) mesh.nodes[beyond].on_packet = [](Bytes&) { return false; };
+  const StampResult stamp = mesh.await(mesh.stamp(16));
+  mesh.run(20 * kSecond);
+  ASSERT_EQ(mesh.holders_of(stamp).front(), 0U);
+  ASSERT_LT(mine.span_of(stamp), 20U);
+  mesh.start(16);
+  for (LogMesh::Node& node : mesh.nodes) node.on_packet = [&node](Bytes&) { return node.device >= 8; };
+  mesh.run(kClearWithin / 2);
+  EXPECT_GE(mine.span_of(stamp), 20U);
+}
+
 TEST(Topology, ARoutePassesTheDeadDevicesThatItWasMeantFor) {
   Fork mine(26, 26, 0);
   mine.mesh.survey();

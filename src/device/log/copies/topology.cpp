@@ -238,9 +238,10 @@ std::size_t Topology::onward(DeviceId first_hop) const {
   return kDevicesInAFall + std::max(margin, std::min(reach().walk.doubt, kHop));
 }
 
-// It counts only where the map says nothing. A loop makes the way that relays find longer than the distance.
+// It counts only where the map says nothing, as after a start. A loop makes the way that relays find longer
+// than the distance. A route may lead to one of a pair, which is not far enough by itself.
 std::size_t Topology::short_by(const net::Heading& heading, DeviceId end, std::size_t reckoned) const {
-  const bool is_short = heading.follows_a_route() && (end != heading.ahead.back() || !has_room());
+  const bool is_short = heading.follows_a_route() && apart(context_.self(), end) < Apart::probably;
   return is_short ? kDevicesInAFall : reckoned;
 }
 
