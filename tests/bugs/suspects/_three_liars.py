@@ -11,9 +11,9 @@ from rig.lab import Known, require_right_answers
 VEHICLES = range(29, 37)
 
 
-def require_right_vehicles(folder: Path, surveyed: bool, known: Known = Known()) -> None:
+def require_right_vehicles(folder: Path, surveyed: bool, known: Known = Known(), seed: int = 1) -> None:
     require_right_answers(folder, "main,portal,,480\nn,main@300,,180\ns,main@300,,180", f"""
-seed = {os.environ.get("SEED", 1)}
+seed = {os.environ.get("SEED", seed)}
 duration_s = 1200
 settle_s = 40
 sample_s = 1

@@ -9,9 +9,12 @@ from pathlib import Path
 from _three_liars import VEHICLES, require_right_vehicles
 from rig.lab import Known
 
-T431 = Known({"overlap", "time_line", "group_overlap", "group_time_line", "anchored", "true_bounds"},
-             count=300, worst_us=20, devices=VEHICLES)
+# Of 43,000 answers. Up to 1,024 were wrong in 24 runs, by up to 8 us.
+T431 = Known({"overlap", "time_line", "group_overlap", "group_time_line", "anchored", "true_bounds", "outlook"},
+             count=1500, worst_us=20, devices=VEHICLES)
 
 
 def case(folder: Path) -> None:
-    require_right_vehicles(folder, surveyed=False, known=T431)
+    for seed in range(1, 25):  # The lab's liars do not plot, and err the same way on one seed in four.
+        (folder / str(seed)).mkdir()
+        require_right_vehicles(folder / str(seed), surveyed=False, known=T431, seed=seed)
