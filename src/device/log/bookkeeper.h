@@ -60,7 +60,12 @@ class Bookkeeper {
            [this](const net::Path& but_for) { return network.surroundings.signed_lists(but_for); },
        .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); },
        .on_handed_over = [this](const Place& place, std::optional<DeviceId> lead) { take_over(place, lead); },
-       .spread = [this](const LogId& log) { return ledger.proven_spread(log); }}};
+       .spread =
+           [this](const LogId& log, bool freshly) {
+             return freshly ? ledger.freshly_spread(log) : ledger.proven_spread(log);
+           },
+       .confirm = [this](const Place& place,
+                         std::function<void()> then) { clearance.confirm(place, std::move(then)); }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
   HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
                     ledger,  archive_watch};
@@ -72,7 +77,7 @@ class Bookkeeper {
                 archive_watch, watch,
                 ledger,        [this] {
         return issuer.sign_checkpoint(); }};
-  Clearance clearance{context, ledger, watch, archive_watch};
+  Clearance clearance{context, ledger, watch, hand_over, archive_watch};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context, store, near, watch, holder, finder, [this](const Checkpoint& checkpoint) {

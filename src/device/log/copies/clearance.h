@@ -1,7 +1,8 @@
-// Has a client wait for the fresh words on which its stamp could be called clear.
+// Has a client, or a vehicle that asks for one, wait for the fresh words on which its stamp could be called
+// clear.
 #pragma once
 
-#include "device/log/copies/holder_watch.h"
+#include "device/log/copies/hand_over.h"
 
 namespace meshtime {
 
@@ -10,8 +11,9 @@ class Clearance {
   static constexpr Nanos kLongestWait = 5 * kSecond;
   static constexpr std::size_t kMaxWaiting = 256;
 
-  Clearance(Context& context, const Ledger& ledger, HolderWatch& holders, ArchiveWatch& archives)
-      : context_(context), ledger_(ledger), holders_(holders), archives_(archives) {}
+  Clearance(Context& context, const Ledger& ledger, HolderWatch& holders, HandOver& hand_over,
+            ArchiveWatch& archives)
+      : context_(context), ledger_(ledger), holders_(holders), hand_over_(hand_over), archives_(archives) {}
 
   /// Calls `then`, perhaps from within this, once `Ledger::is_clear` is as sure as it will soon be.
   void confirm(const Place& place, std::function<void()> then);
@@ -32,6 +34,7 @@ class Clearance {
   Context& context_;
   const Ledger& ledger_;
   HolderWatch& holders_;
+  HandOver& hand_over_;
   ArchiveWatch& archives_;
   std::list<Waiting> waiting_;
 };

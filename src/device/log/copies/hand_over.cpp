@@ -101,6 +101,26 @@ void HandOver::ask_after(const LogId& log) {
   }
 }
 
+Uptime HandOver::ask_to_assure(DeviceId holder, const Place& place) {
+  std::erase_if(assuring_, [&](const auto& one) { return context_.now - one.second > 3 * kPatience; });
+  if (assuring_.contains(holder)) return assuring_[holder];
+  const std::optional<net::Heading> heading = topology_.route_to(holder);
+  if (!heading) return assuring_[holder] = context_.now - kPatience;
+  const RangeSet::Range one{place.seq, place.seq + 1};
+  replicator_.start({.heading = *heading,
+                     .priority = Priority::health,
+                     .log = place.log,
+                     .request = {.span = one, .compared = RangeSet(one)},
+                     .patience = kPatience},
+                    [this, holder, place](const Replicator::Outcome& outcome) {
+                      const Statement* said = outcome.by(holder);
+                      if (said == nullptr) return;
+                      assuring_.erase(holder);
+                      ledger_.note_assurance(holder, place, said->spread);
+                    });
+  return assuring_[holder] = context_.now;
+}
+
 // Its holders were relieved once two archives had these, and may be anywhere.
 void HandOver::note_relapses(const LogId& log) {
   const LogState& state = store_.state(log);

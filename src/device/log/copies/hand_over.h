@@ -15,7 +15,7 @@ class HandOver {
   static constexpr Seq kEntriesPerReview = 256;
 
   HandOver(Context& context, LogStore& store, Replicator& replicator, const Topology& topology,
-           const Archives& archives, const Ledger& ledger, const HolderWatch& watch)
+           const Archives& archives, Ledger& ledger, const HolderWatch& watch)
       : context_(context),
         store_(store),
         replicator_(replicator),
@@ -26,6 +26,9 @@ class HandOver {
 
   /// Called at least once for each beacon.
   void run();
+  /// Asks a holder to have its far copy of the entry proved, unless it is being asked already. Returns since
+  /// when it has been.
+  Uptime ask_to_assure(DeviceId holder, const Place& place);
 
  private:
   /// The holders of an entry, the lead first.
@@ -43,7 +46,7 @@ class HandOver {
   Replicator& replicator_;
   const Topology& topology_;
   const Archives& archives_;
-  const Ledger& ledger_;
+  Ledger& ledger_;
   const HolderWatch& watch_;
   Uptime look_at_;
   Seq passed_ = 0;  ///< Of the present log. Nothing before it is tried again.
@@ -52,6 +55,7 @@ class HandOver {
   std::map<LogId, RangeSet> out_;                       ///< At the surface, at the last look.
   std::map<std::pair<LogId, DeviceId>, Uptime> asked_;  ///< The holders that have been since the last review.
   std::set<DeviceId> met_;                              ///< Those that have answered, or been in reach.
+  std::map<DeviceId, Uptime> assuring_;                 ///< The holders whose assurance is awaited.
   Nanos review_every_ = kFirstReview;
   Uptime review_at_ = context_.now + review_every_;
   Uptime trim_at_;

@@ -118,6 +118,32 @@ TEST(HandOver, AVehicleThatRestartsStillLearnsThatItsStampIsOut) {
   EXPECT_FALSE(road.is_reported(issued));
 }
 
+TEST(HandOver, AVehicleCallsItsStampClearOnlyWhileItsFarCopiesAnswer) {
+  for (const bool is_parked : {false, true}) {
+    Road road(1, {});
+    road.is_parked = is_parked;
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    const std::vector<DeviceId> near = road.holders_of(issued);
+    EXPECT_EQ(road.get(kVehicle, issued.id).clear, false);
+    road.run(kClearWithin);
+    EXPECT_EQ(road.get(kVehicle, issued.id).clear, true) << is_parked;
+    for (const DeviceId holder : road.holders_of(issued))
+      net::contains(near, holder) ? void() : road.stop(holder);
+    road.run(2 * Ledger::kProofIsFresh + kSecond);
+    const bool is_called_clear = road.get(kVehicle, issued.id).clear == true;
+    EXPECT_TRUE(!is_called_clear && !road.is_clear(issued)) << is_parked;
+  }
+}
+
+TEST(HandOver, OneHoldersWordDoesNotMakeAStampClear) {
+  Road road(1, {});
+  road.is_parked = true;
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  road.run(kClearWithin);
+  road.stop(issued.receipts.at(0).holder);
+  EXPECT_EQ(road.get(kVehicle, issued.id).clear, std::nullopt);
+}
+
 TEST(HandOver, AStampGetsAFarCopyOnceAnArchiveIsLostThoughItsHoldersWereRelieved) {
   for (const bool is_parked : {false, true}) {
     Road road(1, {0, 1});

@@ -125,6 +125,8 @@ void Holder::on_request(net::Packet packet, Uptime woke) {
     store_.keep(*checkpoint);
   free(task);
   task->thread.log = log;
+  if (log.device == asker && context_.is_vehicle(asker) && !request.compared.empty())
+    return events_.confirm({log, request.compared.first()}, [this, task] { release(task); });
   direct ? supply(task) : prove(task);
 }
 
@@ -259,7 +261,7 @@ Statement Holder::state(const Task& task) const {
   statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();
   if (context_.is_vehicle(asked.device) && asked.device == task.challenge.asker && task.entries.empty())
-    statement.spread = events_.spread(asked);
+    statement.spread = events_.spread(asked, !task.request.compared.empty());
   if (task.request.lacking) statement.known_for = events_.known_for(task.challenge.asker);
   if (task.packet.heading.rule == net::Heading::Rule::away) {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());

@@ -59,7 +59,10 @@ class Holder {
     std::function<void(DeviceId, bool dead)> on_disk_state;
     /// A vehicle has left an entry here. See `Request::lead`.
     std::function<void(const Place&, std::optional<DeviceId> lead)> on_handed_over;
-    std::function<RangeSet(const LogId&)> spread;
+    /// See `Statement::spread`.
+    std::function<RangeSet(const LogId&, bool freshly)> spread;
+    /// See `Clearance::confirm`.
+    std::function<void(const Place&, std::function<void()> then)> confirm;
   };
 
   Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, Events events)

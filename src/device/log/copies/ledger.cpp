@@ -14,6 +14,8 @@ namespace {
 constexpr Nanos kSecondHand = Ledger::kArchiveWordIsFresh + 2 * kSecond;
 static_assert(kSecondHand > net::CablePeers::kFreshFor + net::CablePeers::kPeriod,
               "a lost peer shows by then");
+/// The entry is read between the word and the answer to a client, which may take a second.
+constexpr Nanos kProofLasts = Ledger::kProofIsFresh + kSecond;
 /// A silent archive is struck out this long after its last word. Until then the entries that no archive has
 /// ever had, which the same loss holds up, have the air.
 constexpr Nanos kStruckOutAfter = 5 * kClearWithin / 2;
@@ -259,35 +261,45 @@ bool Ledger::is_at_the_surface(const Place& place, Uptime since) const {
   return at_the_surface(store_.state(place.log), since).contains(place.seq);
 }
 
-std::vector<const Copy*> Ledger::far_copies(const Place& place) const {
-  const LogState& state = store_.state(place.log);
-  std::vector<const Copy*> copies;
-  if (place.log.device != context_.self() || !state.held().contains(place.seq) ||
-      !topology_.spread(state, Topology::Apart::surely).contains(place.seq))
-    return copies;
-  for (const Copy& copy : state.copies) {
-    if (copy.kind == Copy::Kind::far && copy.held.contains(place.seq)) copies.push_back(&copy);
-  }
-  return copies;
-}
-
 bool Ledger::has_proven(const Copy& far, const LogId& log, Nanos within) const {
   const auto found = audits_.find(far.device);
   return found != audits_.end() && found->second.proven_log == log &&
          found->second.proven >= context_.now - within;
 }
 
-// The entry is read between the word and the answer, which may take a second.
+void Ledger::note_assurance(DeviceId holder, const Place& asked, const RangeSet& spread) {
+  std::erase_if(assurances_, [&](const auto& one) { return context_.now - one.second.said > kProofLasts; });
+  assurances_[{asked.log, holder}] = {asked.seq, spread, context_.now};
+}
+
+const Ledger::Assurance* Ledger::assurance_of(const Copy& near, const LogId& log, Nanos within) const {
+  const auto found = assurances_.find({log, near.device});
+  return near.kind == Copy::Kind::near && found != assurances_.end() &&
+                 context_.now - found->second.said <= within
+             ? &found->second
+             : nullptr;
+}
+
+RangeSet Ledger::freshly_spread(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  std::vector<Copy> assured;
+  RangeSet stale;
+  for (const Copy& copy : state.copies) {
+    if (const Assurance* word = assurance_of(copy, log, kProofLasts))
+      assured.push_back(copy.with(copy.held & word->spread));
+    if (copy.kind == Copy::Kind::far && !has_proven(copy, log, kProofLasts)) stale = stale | copy.held;
+  }
+  return state.held() & spread(log).proven &
+         (context_.moves() ? held_twice(assured, Copy::Kind::near)
+                           : held_once(state.copies, Copy::Kind::far) - stale);
+}
+
 std::optional<bool> Ledger::is_clear(const Place& place) const {
   const bool seems_clear = assess(place.log).is_clear(place.seq);
   if (is_at_the_surface(place, context_.now - kArchiveWordIsFresh - kSecond)) return seems_clear;
-  const Spread lie = spread(place.log);
-  const std::vector<const Copy*> copies = far_copies(place);
-  const auto is_fresh = [&](const Copy* far) { return has_proven(*far, place.log, kProofIsFresh + kSecond); };
-  if (seems_clear && lie.proven.contains(place.seq) && !copies.empty() &&
-      std::ranges::all_of(copies, is_fresh))
-    return true;
-  const bool may_be = seems_clear || is_at_the_surface(place, kLongAgo) || lie.enough.contains(place.seq);
+  if (seems_clear && freshly_spread(place.log).contains(place.seq)) return true;
+  const bool may_be =
+      seems_clear || is_at_the_surface(place, kLongAgo) || spread(place.log).enough.contains(place.seq);
   return may_be ? std::nullopt : std::optional(false);
 }
 
@@ -297,9 +309,21 @@ bool Ledger::awaits_archives(const Place& place) const {
 }
 
 std::vector<const Copy*> Ledger::awaited_proofs(const Place& place) const {
-  if (is_at_the_surface(place, context_.now - kArchiveWordIsFresh)) return {};
-  std::vector<const Copy*> copies = far_copies(place);
-  std::erase_if(copies, [&](const Copy* far) { return has_proven(*far, place.log, kProofIsFresh); });
+  const LogState& state = store_.state(place.log);
+  if (is_at_the_surface(place, context_.now - kArchiveWordIsFresh) || duty_to(place.log) == Duty::holder)
+    return {};
+  const RangeSet afar = context_.moves() ? state.far : topology_.spread(state, Topology::Apart::surely);
+  if (!(afar & state.held()).contains(place.seq)) return {};
+  const auto is_awaited = [&](const Copy& copy) {
+    if (!context_.moves()) return copy.kind == Copy::Kind::far && !has_proven(copy, place.log, kProofIsFresh);
+    const Assurance* word = assurance_of(copy, place.log, kProofIsFresh);
+    return copy.kind == Copy::Kind::near &&
+           (word == nullptr || (word->asked != place.seq && !word->spread.contains(place.seq)));
+  };
+  std::vector<const Copy*> copies;
+  for (const Copy& copy : state.copies) {
+    if (copy.held.contains(place.seq) && is_awaited(copy)) copies.push_back(&copy);
+  }
   return copies;
 }
 

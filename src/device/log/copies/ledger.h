@@ -75,6 +75,8 @@ class Ledger {
   void note_disk(DeviceId issuer, bool dead) {
     dead ? void(diskless_.insert(issuer)) : void(diskless_.erase(issuer));
   }
+  /// A holder of this vehicle's was asked about an entry, and gives its `freshly_spread` of that log.
+  void note_assurance(DeviceId holder, const Place& asked, const RangeSet& spread);
   /// The log may have grown.
   void note_entries(const LogId& log);
   /// A vehicle has left an entry here, which is this device's to send on unless another `lead`s.
@@ -92,6 +94,9 @@ class Ledger {
   [[nodiscard]] Exposure exposure_to_report() const;
   /// The places whose far copies this device has proved.
   [[nodiscard]] RangeSet proven_spread(const LogId& log) const { return spread(log).proven; }
+  /// Of those, the ones whose far holders have all just proved themselves. A vehicle needs two holders to
+  /// have just said so of their own far copies, as one may lie.
+  [[nodiscard]] RangeSet freshly_spread(const LogId& log) const;
   /// Whether it has seen the log's entries come, and so knows their ages.
   [[nodiscard]] bool is_dated(const LogId& log) const { return dated_.contains(log); }
   /// Nothing says how old an entry of another start is, so it is taken to be overdue.
@@ -112,7 +117,7 @@ class Ledger {
   [[nodiscard]] std::optional<bool> is_clear(const Place& place) const;
   /// Whether a fresh word of the archives' could make it clear, and is lacking.
   [[nodiscard]] bool awaits_archives(const Place& place) const;
-  /// The far copies whose fresh proofs could, and are lacking.
+  /// The far copies whose fresh proofs could, and are lacking. For a vehicle, its holders.
   [[nodiscard]] std::vector<const Copy*> awaited_proofs(const Place& place) const;
 
  private:
@@ -125,6 +130,11 @@ class Ledger {
   struct Absence {
     Uptime since;
     bool lost = false;
+  };
+  struct Assurance {
+    Seq asked = 0;
+    RangeSet spread;
+    Uptime said;
   };
   /// A log of this start, or a vehicle's that this device has signed for.
   struct Dated {
@@ -149,9 +159,9 @@ class Ledger {
     return log.device == context_.self() && log.boot == context_.boot();
   }
   [[nodiscard]] bool is_at_the_surface(const Place& place, Uptime since) const;
-  /// The far copies of an own entry whose places are proven.
-  [[nodiscard]] std::vector<const Copy*> far_copies(const Place& place) const;
   [[nodiscard]] bool has_proven(const Copy& far, const LogId& log, Nanos within) const;
+  /// Null unless that holder has given one within this time.
+  [[nodiscard]] const Assurance* assurance_of(const Copy& near, const LogId& log, Nanos within) const;
   [[nodiscard]] bool is_gone(DeviceId issuer, Nanos silence) const;
 
   Context& context_;
@@ -164,6 +174,7 @@ class Ledger {
   Uptime round_at_ = kLongAgo;
   Uptime heard_again_at_ = kLongAgo;  ///< The first round after a silence.
   std::map<DeviceId, Audit> audits_;
+  std::map<std::pair<LogId, DeviceId>, Assurance> assurances_;
   std::map<DeviceId, Absence> absent_;
   std::set<DeviceId> diskless_;
   std::map<LogId, Dated> dated_;

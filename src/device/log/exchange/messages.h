@@ -42,7 +42,8 @@ struct Request {
   Bytes checkpoint;       ///< In its short form, or empty.
   Bytes acknowledgement;  ///< A collector's, or empty.
   RangeSet spared;        ///< With that: the places which it does not free.
-  /// Within `span`. An archive proves which entries it has at these places: see `proof_of`.
+  /// Within `span`. An archive proves which entries it has at these places: see `proof_of`. A vehicle's
+  /// holder has its far copy of the first proved before it answers, and states only what is `freshly_spread`.
   RangeSet compared;
   /// Its issuer has got the entries before this clear, so a holder need not if that is lost.
   Seq clear_before = 0;
