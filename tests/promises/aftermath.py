@@ -177,7 +177,10 @@ class Aftermath:
         def with_kills(*words: object) -> None:
             for _ in range(4):
                 run_for(self._draw.expovariate(20), "segments", *words)
-            command("segments", *words)
+            said = command("segments", *words)
+            # A killed run may have attached all there was.
+            if said["exit_code"] and "has no segment of that span" not in str(said):
+                self._seen.mishaps.append(f"`segments {words[0]}` said {said}")
 
         with_kills("mend", archive)
         with_kills("retire", archive, shelf, "--keep-days", 0)

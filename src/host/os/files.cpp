@@ -85,7 +85,13 @@ void make_folder(const fs::path& folder, Owner owner) {
   for (fs::path step = fs::absolute(folder, error); step.has_relative_path() && !exists(step, error);
        step = step.parent_path())
     missing.push_back(step);
-  if (create_directories(folder, error)) change_mode(folder, fs::perms::others_all, fs::perm_options::remove);
+  // Closed to others from the first, even if this is killed: see `archive::trust_at`.
+  const fs::path named = folder.has_filename() ? folder : folder.parent_path();
+  if (!missing.empty()) {
+    create_directories(named.parent_path(), error);
+    std::ignore = mkdir(named.c_str(), S_IRWXU | S_IRWXG);
+  }
+  create_directories(folder, error);
   if (error) throw BadInput(fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
   std::ranges::reverse(missing);
   for (const fs::path& made : missing) {
