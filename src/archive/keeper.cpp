@@ -118,8 +118,10 @@ Trust trust_at(const fs::path& folder) {
   // A run that was cut short leaves its own folder empty, and closed to others.
   const bool may_be_own =
       exists(folder) && (status(above).permissions() & fs::perms::others_all) == fs::perms::none;
-  return is_doubted(above) || (!may_be_own && may_be_a_mount_point(above) && is_bare(above)) ? Trust::doubted
-                                                                                             : Trust::plain;
+  return is_doubted(above) || awaits_a_disk(folder) ||
+                 (!may_be_own && may_be_a_mount_point(above) && is_bare(above))
+             ? Trust::doubted
+             : Trust::plain;
 }
 
 void give_identity(const fs::path& folder, const fs::path& records, Trust trust) {

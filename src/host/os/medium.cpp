@@ -6,6 +6,7 @@
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
+#include <mntent.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -16,6 +17,7 @@
 #include <array>
 #include <bit>
 #include <fstream>
+#include <memory>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -173,6 +175,24 @@ bool may_be_a_mount_point(const fs::path& folder) {
   const bool is_temporary =
       (fs::status(folder.parent_path(), unknown).permissions() & fs::perms::sticky_bit) != fs::perms::none;
   return !is_mount_root(folder) && device_of(folder) == device_of("/") && !is_temporary;
+}
+
+bool awaits_a_disk(const fs::path& folder) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
+  const fs::path real = nearest_existing(folder);
+  std::array<char, 4 * PATH_MAX> text{};
+  for (mntent line{}; table && getmntent_r(table.get(), &line, text.data(), text.size()) != nullptr;) {
+    // By its name and not by what it is, as another line's server may hang.
+    const fs::path point = (fs::path(line.mnt_dir) / "").lexically_normal().parent_path();
+    const auto is_under = [&](const fs::path& path) {
+      return std::ranges::mismatch(point, path).in1 == point.end();
+    };
+    if (point.is_absolute() && point.has_relative_path() &&
+        (is_under(real) || is_under(fs::absolute(folder).lexically_normal())) &&
+        !(exists(point) && is_mount_root(point)))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace meshtime

@@ -25,5 +25,7 @@ std::uint64_t birthmark_of(const std::filesystem::path& folder);
 std::uint64_t volume_of(const std::filesystem::path& folder);
 /// Whether it is a folder of the root disk, such as a disk is mounted on, with none on it now.
 bool may_be_a_mount_point(const std::filesystem::path& folder);
+/// Whether /etc/fstab has a disk for this folder or one above it, which is not mounted now.
+bool awaits_a_disk(const std::filesystem::path& folder);
 
 }  // namespace meshtime
