@@ -25,11 +25,13 @@ A liar that also speaks for a neighbour looks just like a fall between two gatew
 
 That found only the first device of a dead stretch, as no living one misses the others (O1202). So the doubt now spreads from a disputed device to those of the same gateway that lie beside it, that anybody has lost, or that nobody hears. They are asked in turn. Distrusting the whole gateway would be simpler, but one device that is carried off would then blank a sound district.
 
+A device that has just started is excused for 200 s, until its neighbours name it. A liar could claim a start, and so hide all the dead for that long, again and again. Now that claim too is set aside once the device has failed two calls.
+
 Where all the neighbours of a whole stretch report to the liar, nothing is contested. Each row then names the gateway whose word it is.
 
 ## Test
 
-`guards/lying_gateway_shows_the_dead_as_well.py`, `guards/lying_gateway_says_that_it_hears_the_dead.py`, `guards/lying_gateway_shows_a_dead_stretch.py` and `RollCallTest.*`.
+`guards/lying_gateway_shows_the_dead_as_well.py`, `guards/lying_gateway_says_that_it_hears_the_dead.py`, `guards/lying_gateway_shows_a_dead_stretch.py`, `RollCallTest.*` and `Starts/DeadStretch.*`.
 
 ## Cost
 

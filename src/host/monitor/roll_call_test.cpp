@@ -178,13 +178,17 @@ TEST_F(RollCallTest, OnlyItsOwnAnswerTellsADeviceBeyondAFallFromADeadOneThatAGat
   EXPECT_THAT(ever_disputed_in(60 * kSecond), testing::IsEmpty());
 }
 
-TEST_F(RollCallTest, AGatewayThatSpeaksForOneDeadDeviceIsNotBelievedOfThoseBehindIt) {
+/// The parameter is how long ago the dead are said to have started.
+class DeadStretch : public RollCallTest, public testing::WithParamInterface<Nanos> {};
+
+TEST_P(DeadStretch, AGatewayThatSpeaksForOneDeadDeviceIsNotBelievedOfThoseBehindIt) {
   report.gateways_in_touch = {kLast};
   for (HeardDevice& heard : report.devices) heard.gateway = heard.device < 60 ? 0 : kLast;
   for (const DeviceId device : {58U, 59U}) report.devices[device].health.lost = {60};
   dead = {60, 61, 62, 63};
   for (HeardDevice& heard : report.devices) {
     std::erase_if(heard.neighbours, [&](DeviceId one) { return one > 60 && dead.contains(one); });
+    if (dead.contains(heard.device)) heard.running_for = GetParam();
   }
   std::uint64_t nonce = 0;
   SpotChecks checks([&] { return ++nonce; });
@@ -203,6 +207,8 @@ TEST_F(RollCallTest, AGatewayThatSpeaksForOneDeadDeviceIsNotBelievedOfThoseBehin
   checks.set_aside_hearsay(report);
   EXPECT_THAT(disputed_reports(report, *roster, 0), testing::ElementsAre(60, 61, 62, 63));
 }
+
+INSTANTIATE_TEST_SUITE_P(Starts, DeadStretch, testing::Values(INT64_MAX, kSecond));
 
 }  // namespace
 }  // namespace meshtime::monitor

@@ -202,7 +202,8 @@ std::vector<const HeardDevice*> contest(const MineReport& report, const Roster& 
       const bool is_beside = std::ranges::count(links, other->device) > 0 ||
                              std::ranges::count(dead.neighbours, other->device) > 0;
       return other->gateway != dead.gateway ||
-             !(is_beside || (with_the_unplaced && said.is_unheard(*other)) ||
+             !(is_beside ||
+               (with_the_unplaced && said.is_unheard(dead) && !said.heard.contains(other->device)) ||
                told_others(said.lost, *other) > 0);
     };
     const auto behind = std::ranges::stable_partition(unconfirmed, is_apart);

@@ -47,11 +47,13 @@ void SpotChecks::run(const std::function<Gathered(std::span<const Errand>)>& ask
 
 void SpotChecks::set_aside_hearsay(MineReport& report, int failed_calls) const {
   for (HeardDevice& heard : report.devices) {
-    std::erase_if(heard.neighbours, [&](DeviceId device) {
+    const auto is_its_word_alone = [&](DeviceId device) {
       const auto found = contested_.find(device);
       return found != contested_.end() && found->second.failed_calls >= failed_calls &&
              found->second.gateway == heard.gateway;
-    });
+    };
+    std::erase_if(heard.neighbours, is_its_word_alone);
+    if (is_its_word_alone(heard.device)) heard.running_for = std::max(heard.running_for, kNeighboursNamed);
   }
   const auto own = std::ranges::find(report.devices, self_, &HeardDevice::device);
   for (const auto& [device, checked] : contested_) {

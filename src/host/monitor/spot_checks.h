@@ -24,8 +24,8 @@ class SpotChecks {
   void look(const MineReport& report, RosterPtr roster, DeviceId gateway, Nanos now);
   /// Goes on with it. `ask` begins errands, and returns what has come of earlier ones.
   void run(const std::function<Gathered(std::span<const Errand>)>& ask, Nanos now);
-  /// Strikes out a gateway's word that neighbours hear a device which reports to it, and does not answer.
-  /// If no neighbour has lost it, this gateway now has.
+  /// Strikes out a gateway's word that neighbours hear a device which reports to it, and does not answer,
+  /// and that it has just started. If no neighbour has lost it, this gateway now has.
   void set_aside_hearsay(MineReport& report, int failed_calls = kCallsToFail) const;
 
  private:
