@@ -18,6 +18,7 @@
 #include "host/store/store.h"
 #include "inquiry/custody/seal.h"
 #include "inquiry/intake/archive_intake.h"
+#include "inquiry/intake/kept_lists.h"
 #include "inquiry/intake/live_source.h"
 #include "mirror/bookmarks.h"
 #include "output.h"
@@ -232,7 +233,12 @@ class Collection {
   void list_sources() {
     std::vector<Provenance> lines;
     for (const Reading& each : taken_) lines.insert(lines.end(), each.begin(), each.end());
+    const auto archives = static_cast<std::size_t>(std::ranges::count_if(sources_, is_archive));
+    for (std::size_t each = 0; each < archives; ++each) mend_list(archive_, sources_[each], taken_[each]);
     archive_.add_sources(lines);
+    for (std::size_t each = 0; each < archives; ++each) {
+      if (failures_[each].empty()) attempt(each, [&] { keep_list(archive_, sources_[each], taken_[each]); });
+    }
   }
 
   [[nodiscard]] Collector find_collector() const {

@@ -299,7 +299,7 @@ bool Archive::owns(const fs::path& file) {
   static const std::set<fs::path> names{kMarkFile,          kRosterFile,     kKeyFile,     kSourcesFile,
                                         kLockFile,          kOldLogsFolder,  kNotesFolder, kSealsFolder,
                                         kGatewayFile,       kSegmentsFolder, kTakenFolder, kReachedFile,
-                                        kOldContentsFolder, kHeadsFolder};
+                                        kOldContentsFolder, kHeadsFolder,    "lists"};
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
     if (names.contains(part.filename()) && has_remains(folder) && has_logs(folder)) return true;
