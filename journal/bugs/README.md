@@ -136,6 +136,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A gateway that could not archive showed no alarm](operating/a-failed-archive-hid-alarms.md)
 - [A gateway was never relieved again](operating/relief-stopped-for-good.md)
 - [A gateway with a new key got no alarm from beyond a fall](operating/a-new-gateway-key-parted-the-cable.md)
+- [A killed `segments retire` left a shelf that was refused](operating/a-killed-retire-spoils-its-shelf.md)
 - [A list undid a move that only a merged branch had made](operating/a-list-undid-a-move-after-a-fork.md)
 - [A merge revives a revoked key, or shuts a live one out](operating/merge-revives-a-revoked-key.md)
 - [A merge takes a device out of its zone](operating/merge-takes-a-device-out-of-its-zone.md)
@@ -229,6 +230,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [O741: A failed gateway with no cable was passed by](operating/o741-failed-archive-of-three.md)
 - [O901: A vehicle that a neighbour still heard was called dead](operating/o901-a-vehicle-was-called-dead.md)
 - [O991: a shared backup cannot mend a list of sources](operating/o991-shared-backup-cannot-mend-sources.md)
+- [O1400: A vehicle never called a far copy clear](operating/o1400-a-vehicle-never-said-clear.md)
 - [One damaged file kept later ones from being attached](operating/damaged-file-stopped-attaching.md)
 - [One gateway had a sound device flagged in others' names](operating/hearsay-replaced-own-reports.md)
 - [One gateway hid every newcomer](operating/one-gateway-hid-newcomers.md)
@@ -236,6 +238,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Retired segments used up the open files](operating/retired-segments-used-up-the-files.md)
 - [Revoking a replaced unit ends its replacement](operating/revoking-an-old-unit.md)
 - [Rotating the mirror's key stopped every event](operating/mirror-locked-out-by-its-rotation.md)
+- [S1106: A gateway whose XFS disk was full under 0.6 is not relieved](operating/s1106-a-full-xfs-disk-of-0-6.md)
 - [Small faults of the mirror and its readers](operating/small-faults-at-the-surface.md)
 - [The board read its archive only at the start](operating/the-board-read-its-archive-once.md)
 - [The cable carried alarms, but not the roster that checks them](operating/the-cable-carried-no-roster.md)
@@ -452,6 +455,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [U26: Invariants that neighbours could break](records/u26-invariants-that-neighbours-decide.md)
 - [V394: A retry was stamped again while its log was coming back](records/v394-retry-outruns-its-log.md)
 - [V396: A stamp between two power cuts could not be traced](records/v396-stamp-between-two-power-cuts.md)
+- [V900: A power cut that leaves a marker's length is called damage](records/v900-a-markers-length.md)
 - [With no survey, exposure was not reported](records/no-survey-hides-exposure.md)
 - [With three gateways, a failed archive still made stamps clear](records/third-gateway-hides-a-failed-archive.md)
 - [`collect --free` erased an alarm that a gateway was still owed](records/freed-alarm-never-crosses-the-cut.md)

@@ -77,6 +77,25 @@ TEST(CommitLog, AWholeCommitThatHasLostItsMarkerIsStreamedOnceItsWriterIsGone) {
   }
 }
 
+// It leaves the very bytes that the next test's power cut does.
+TEST(CommitLog, AnEndedCommitWhoseWritesTheDiskDroppedIsDamage) {
+  const TestFolder folder;
+  const std::filesystem::path path = OpenFile::create(folder.path, 0);
+  const std::uint64_t before = RawFile(path).size();
+  Random random(1);
+  CommitLog written(path);
+  ASSERT_TRUE(written.catch_up(true));
+  Items items = drawn_items(random, 2000);
+  settle(items);
+  written.append({items.front()}, false);
+  ASSERT_EQ(RawFile(path).size(), before + 4096);
+  std::filesystem::resize_file(path, before);
+  std::filesystem::resize_file(path, before + 4096);
+  CommitLog read(path);
+  ASSERT_TRUE(read.catch_up(false));
+  EXPECT_TRUE(read.condition().damaged) << "a confirmed commit is lost in silence";
+}
+
 TEST(CommitLog, DISABLED_APowerCutThatLeavesAMarkersLengthIsNoDamage) {
   const TestFolder folder;
   const std::filesystem::path path = OpenFile::create(folder.path, 0);

@@ -218,13 +218,15 @@ TEST_F(LateHolder, ErasesNoLastCopyOnTheWordOfACollectorThatHasLeft) {
   EXPECT_GT(copies_once_it_is_back(), 0) << "the last copy is erased";
 }
 
-TEST(SlowHolder, ThatCannotFollowALogsLinksInOneVisitIsFreedAtTheNext) {
+/// What a holder still has after each of two visits, if it cannot follow a log's links in one.
+std::vector<std::size_t> left_on_a_slow_holder() {
   LogMesh mesh(3);
+  std::vector<std::size_t> left;
   const std::vector<StampResult> issued = mesh.stamp_many(0, 150);
   const LogId log = issued[0].receipts.at(0).log;
   const Acknowledgement collected = collected_from(mesh, log, issued.size(), 3);
   for (int visit = 0; visit < 2; ++visit) {
-    ASSERT_TRUE(mesh.nodes[0].log->acknowledge(collected, mesh.nodes[0].now()).value);
+    EXPECT_TRUE(mesh.nodes[0].log->acknowledge(collected, mesh.nodes[0].now()).value);
     // Its disk answers three requests a second, and each link takes two.
     for (int turn = 0; turn < 450; ++turn) {
       mesh.nodes[1].stalled = true;
@@ -232,8 +234,17 @@ TEST(SlowHolder, ThatCannotFollowALogsLinksInOneVisitIsFreedAtTheNext) {
       mesh.nodes[1].stalled = false;
       mesh.run(LogMesh::kSync / 40);
     }
-    EXPECT_EQ(mesh.on_disk(1, issued), visit == 0 ? issued.size() : 0U);
+    left.push_back(mesh.on_disk(1, issued));
   }
+  return left;
+}
+
+TEST(SlowHolder, ThatCannotFollowALogsLinksInOneVisitIsFreedAtTheNext) {
+  EXPECT_EQ(left_on_a_slow_holder(), (std::vector<std::size_t>{150, 0}));
+}
+
+TEST(SlowHolder, DISABLED_IsFreedAtTheFirstVisit) {
+  EXPECT_LT(left_on_a_slow_holder().at(0), 75U) << "the holder still has its copies";
 }
 
 TEST(OldWord, OfACollectorThatWaitedForItsHolderToRestartIsNotSealedAgain) {
