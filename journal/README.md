@@ -16,7 +16,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [A fault that no link shows](time/a-fault-that-no-link-shows.md) | No baseline outlives a minute, and older bounds widen by the slip, which cured all 11 failing cases of 40 for up to 4% of width. | Stands. |
 | [A fresh look at the bound](time/a-fresh-look-at-the-bound.md) | Holding the proof against the code found six gaps that the sweep had missed, and all were closed. | Stands. |
 | [A review of the design](time/design-review.md) | A review found about a dozen pieces of logic written twice or misplaced, and left the judges' copies apart on purpose. | Stands. |
-| [A successor carries on](time/a-successor-carries-on.md) | A successor that fits one beacon, and a council of nine that ends the old lease, should make a mine tight about 20 s after it loses its datum. | Not built. It is a design, with its models. |
+| [A successor carries on](time/a-successor-carries-on.md) | A successor that fits one beacon, and a council of nine that ends the old lease, should make a mine tight about 20 s after it loses its datum. | Not in the product. It was [built and measured once](time/what-forks-gave.md), and that code was lost. The models and the evidence's fields remain. |
 | [A vehicle between two liars](time/a-vehicle-between-two-liars.md) | A vehicle takes the third-best edge of five sources, which bears two liars and took its p99 from 97 to 104 µs. | Stands. |
 | [Checking the leases](time/checking-the-leases.md) | Reading found six faults in the leases. Models and random tests found no wrong answer that it had missed, and now guard the rules. | Stands. |
 | [Comparing two stamps through the links between them](time/pairs.md) | A survey from one issuer through the logged trails bounds a nearby gap to 15 to 49 µs, where intervals give about 300. | Partly replaced: that gap [stands beside the proven one](../docs/pairs.md), and no order rests on it. |
@@ -42,6 +42,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Three faults that nothing can see are assumptions, and a gap says when it rests on one](time/gaps-that-rest-on-calendars.md) | A record carries a seam, so that a gap across a blackout says when it rests on real-time clocks. | Partly replaced: [chips](hosts/chips-judged-together.md) and feeds now show most pauses, and the rest count as bugs. |
 | [Time a blackout by the edge of the calendar's tick](time/the-edge-of-the-tick.md) | Finding the real-time clock's tick to a millisecond took a simulated blackout with no feed from an hour to 82 s. | Partly replaced: undertakings [no longer spread without end](time/margins-that-outlast-their-cause.md). |
 | [Turning the sweep, and lines that ride it](time/turning-the-sweep.md) | A new group keeps or mirrors the old order of beacons, and a first sweep follows the invitations: tight in 48 s, from about 60. | Stands. |
+| [What forks and councils gave](time/what-forks-gave.md) | With forks, and vehicles as clients, 79% of the rockburst's first minute of stamps were tight in their group, against 50%. Recovery took 80 s, where 30 were wanted. | Not in the product. The code was on a branch that was lost before it was merged, so there is no patch, and these figures cannot be repeated. They are from notes that were taken at the time. |
 | [What the mended timekeeping costs](time/cost-of-mending-the-timekeeping.md) | The fixes of 0.4 cost up to 7 µs of half-width and up to 4% of current. | A measurement of its day. |
 | [When devices speak, and which instant they claim](time/the-sweep.md) | Beacons go out in order of depth, which gave 130 µs where random slots gave 230. Pings lost on rough radios. | Partly replaced: a claim now has [two instants](time/two-instants-in-a-claim.md), and [the sweep is laid differently](time/turning-the-sweep.md). |
 
@@ -69,6 +70,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Traffic that feeds on its own lateness](air/traffic-that-feeds-on-lateness.md) | Three rules send more when something is late, and changing one at a time cured none. | Replaced by [the budgets](air/budgets-for-late-traffic.md). |
 | [Trains, and queued answers](air/trains.md) | Up to twelve pieces share one answer, which raised a tunnel from 7.6 witnessed stamps a second to 9.1. | Stands. |
 | [Two neighbours in one slot](air/two-in-one-slot.md) | A device that has too few neighbours to join the sweep beside it now tries another slot, after 64 rounds and then ever more seldom. Before, it could stay without the time for good. | Stands. |
+| [Vehicles as clients](air/vehicles-as-clients.md) | As clients of the fixed devices, vehicles drew 1.7 mA in place of 5, and 98% of their stamps in the rockburst were issued. But they waited longer, and only 63% were clear of a fall in a minute. | Not in the product. The code was on a branch that was lost before it was merged, so there is no patch, and these figures cannot be repeated. They are from notes that were taken at the time. |
 | [Vehicles that gather on a ramp](air/traffic.md) | Serving vehicles in a frame of their own keeps fixed devices tight among five vehicles each, though only 56 to 82% of the vehicles are. | Stands. |
 | [Version 4 of the radio protocol](air/radio-version-4.md) | All of 0.4's changes to the frames went into one version, which narrowed intervals and made the median stamp a sixth slower. | Replaced by the frames of 0.5, with [trains](air/trains.md) and [two instants in a claim](time/two-instants-in-a-claim.md). |
 | [What the new air cost](air/what-the-new-air-cost.md) | Trains and the first back-off made five cases worse, and showed that one seed near its limit proves nothing. | A measurement of its day. |

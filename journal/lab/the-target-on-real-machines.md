@@ -116,3 +116,9 @@ The whole scenario was simulated to its end only now, with seed 91501. It should
 
 The lease ran out after the falls, and **mine-wide time never came back**. At 706 s and at 859 s the groups met on the south trunk road, and widths rose in steps of 300 µs along it. At 859 s the two halves had 3,874 and 3,313 devices, and neither had a quorum.
 Vehicles gather on those roads, and in earlier runs even their fixed devices' uploads fell to nothing. So we take it that a new group cannot cross such a crowd while a backlog fills its air. No small mine shows that yet.
+
+## The eighth question
+
+Can one idle machine of 32 cores carry the whole scenario at speed 0.5? This ran once, on a build with [forks](../time/what-forks-gave.md), vehicles as clients and a changed lockstep, whose code was lost.
+
+**Only in calm.** It was 4 s behind in the accident, and 67 s by the end. No answer was wrong and no issued stamp was lost, but one stamp in eight was not issued. The outside witness was stopped before its verdict. So the accident and the backlog after the heal set the cost of a process, and a profile of a calm mine misleads.
