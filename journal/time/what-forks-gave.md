@@ -16,7 +16,7 @@ These are simulated seconds until 99% are tight again.
 | a district that loses its datum, first build | 74 | 42, and twice over 60 | 25 |
 | the same, last build | | 35 | 25 |
 
-So on a plain road it did what the arithmetic said, which was 19 to 20 s. No interval was wrong in any run.
+So on a plain road it did what the arithmetic said, which was 19 to 20 s.
 
 ## The target
 
@@ -34,7 +34,7 @@ This is `rockburst.toml` with seed 101, stopped at 590 s, so the heal was never 
 
 - **Councils, with vehicles as they are today, made the target worse than 0.6.** A lease that can end early needs fresh news of its backing all over the mine. We take it that the news did not get through the crowds on the trunk roads. So build the vehicles first.
 - **Two forks were founded at once** beside the dead members. Neither gathered its closings, and the lease was waited out after all. That was the bottleneck when the work stopped. The models allow rivals, as they are safe, and the small mines had hidden what they cost.
-- **Leases lapsed in calm** in the first build (`sweep --seed 5`). The cure was a *firm* pledge, which does not lapse with the backing and is waited out for 63 s, as today's is. What that costs on the target was not measured.
+- **Leases lapsed in calm** in the first build (`sweep --seed 5`). *Firm* pledges, whose lease is waited out for 63 s, later stopped leases from lapsing for good. What that costs on the target was not measured.
 - **Councils did not fit few channels.** They had to be off for small frames on eight channels or fewer.
 - **Two tests of succession passed by luck.** A change to how vehicles call redrew their seeds, and each then failed two seeds of two: half of a datum dying, and liars at a succession. Neither was traced.
 
@@ -42,4 +42,4 @@ This is `rockburst.toml` with seed 101, stopped at 590 s, so the heal was never 
 
 We expected one mechanism for succession to replace bridges, hurried invitations and first lines, and so to shrink the device. With the vehicles and the work on long cuts, it grew from 57,193 lines to 62,003.
 
-We also kept all of it on one branch until all of it passed. Every change on the air redraws the seeds of the simulated tests, and cost two or three failures to trace. The branch came within one test of the whole suite, and that one was a chance failure of an archive's test. Merge the fork by itself, as soon as it passes.
+We also kept all of it on one branch until all of it passed. Every change on the air redraws the seeds of the simulated tests, and cost two or three failures to trace. The branch came within one test of the whole suite, and that one seemed to be a chance failure of a test of archives. Merge the fork by itself, as soon as it passes.
