@@ -42,7 +42,8 @@ std::map<Device, std::map<Nanos, Device>> whereabouts(const Outcome& outcome) {
 }  // namespace
 
 double stated_capacity(const Setup& setup) {
-  constexpr double kOnOneChannel = 1.5;
+  // That is 9, 18 and 36 on 1, 4 and 16 channels at a loss of 5%, where a gateway takes 9.8, 18 and 49.
+  constexpr double kOnOneChannel = 11;
   constexpr double kSlowBitRate = 250'000;
   const double speed = std::min(static_cast<double>(setup.bit_rate) / kSlowBitRate, 4.0);
   return kOnOneChannel * speed * std::sqrt(static_cast<double>(setup.channels)) * std::pow(1 - setup.loss, 4);

@@ -200,9 +200,12 @@ Outcome buried_stamp() {
   return run;
 }
 
-/// Every device stamps once a second in [from, to), which is over the capacity of one slow channel.
+/// Its capacity is 1.5 stamps a second.
+constexpr int kVerySlow = 34'091;
+
+/// Every device stamps once a second in [from, to), which is over the capacity of one very slow channel.
 void overload(Outcome& run, int from, int to) {
-  run.setup.bit_rate = 250'000;
+  run.setup.bit_rate = kVerySlow;
   for (int second = from; second < to; ++second) {
     for (Device device = 0; device < kDevices; ++device) add_stamp(run, device, second);
   }
@@ -271,7 +274,7 @@ TEST(Promise4, OnlyABacklogPastTheCapacityExcusesALateStamp) {
 
 TEST(Promise4, OneBusyDeviceIsNoOverload) {
   Outcome run = calm_run();
-  run.setup.bit_rate = 250'000;
+  run.setup.bit_rate = kVerySlow;
   for (int tenth = 0; tenth < 1'500; ++tenth) add_stamp(run, 3, tenth / 10.0);
   add_stamp(run, 2, 100).way_out_ns = at(100);
   EXPECT_THAT(broken(run), ElementsAre("not_clear"));

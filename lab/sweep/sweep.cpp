@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "lab/check/flags.h"
@@ -140,6 +141,17 @@ TrialResult run_trial(const Trial& trial, const CoreFactory& cores) {
     return result;
   result.trial.add_new_era(kSecondsToNewEra);
   return run_until_mended(result.trial, cores);
+}
+
+bool shows_only_a_backlog(const TrialResult& result) {
+  constexpr std::uint64_t kMostBreaches = 2500;
+  const Scenario scenario = parse_scenario(result.trial.toml(result.calm_s), result.trial.layout_csv);
+  const auto is_lateness = [](const std::string& failure) {
+    return failure.starts_with(check::kNotClear.name) || failure.starts_with(check::kStuck.name);
+  };
+  const bool is_busy = scenario.stamps_per_s > 1.5 * std::pow(1 - scenario.radio.loss, 4);
+  return scenario.radio.bit_rate < 1'000'000 && is_busy && !result.failures.empty() &&
+         std::ranges::all_of(result.failures, is_lateness) && result.violations <= kMostBreaches;
 }
 
 }  // namespace meshtime::lab

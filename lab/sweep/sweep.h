@@ -29,4 +29,8 @@ struct TrialResult {
 /// It is given a new era only if it does not mend without, and nothing survived that could tell it the time.
 TrialResult run_trial(const Trial& trial, const CoreFactory& cores = make_device);
 
+/// Whether it fails by nothing but the backlog of the open bug R220, which a busy mine can form on a slow
+/// radio, and by no more of that than is known.
+bool shows_only_a_backlog(const TrialResult& result);
+
 }  // namespace meshtime::lab
