@@ -6,6 +6,6 @@ Found in the lab by a model that was working on 0.5.
 
 **Cause.** Distance is judged by links, and there every device is one link from every other.
 
-**Fix.** None, so it is open. [Two were weighed](../../records/the-poles-of-a-mine.md), and neither built: copies on 21 devices, at ten times the air, and coordinates in the roster.
+**Fix.** Where the roster has coordinates, [they decide](../../records/one-map-of-the-tunnels.md). Without them it is open. Copies on 21 devices would do, at ten times the air, and that was not built.
 
-**Test.** `records/packed_room_gets_clear.py`, an expected failure.
+**Test.** `records/packed_room_gets_clear.py`, an expected failure, and `records/room_with_coordinates_gets_clear.toml`.
