@@ -149,7 +149,8 @@ bool shows_only_a_backlog(const TrialResult& result) {
   const auto is_lateness = [](const std::string& failure) {
     return failure.starts_with(check::kNotClear.name) || failure.starts_with(check::kStuck.name);
   };
-  const bool is_busy = scenario.stamps_per_s > 1.5 * std::pow(1 - scenario.radio.loss, 4);
+  const bool is_busy =
+      scenario.stamps_per_s > 1.5 * std::sqrt(scenario.radio.channels) * std::pow(1 - scenario.radio.loss, 4);
   return scenario.radio.bit_rate < 1'000'000 && is_busy && !result.failures.empty() &&
          std::ranges::all_of(result.failures, is_lateness) && result.violations <= kMostBreaches;
 }
