@@ -3,10 +3,11 @@ daemons go on from its folders."""
 
 import json
 import os
-import shutil
 from pathlib import Path
 
-from rig import BUILD, SOURCE, Mine, archived, ask, eventually, must, require, rows, run, surface, text
+from rig import BUILD, SOURCE, archived, ask, eventually, must, require, rows, run, surface, text
+
+from old_folders import reopen
 
 VERSION = os.environ["VERSION"]
 SAME = ("id", "digest", "label", "status", "group_earliest_ns", "group_latest_ns")
@@ -41,16 +42,6 @@ def check_evidence() -> None:
         require(ask("bundle", "archive", "--out", "new-bundle")["root"] == seal.name, "its seal is not used")
 
 
-def reopen(old: Path, folder: Path, size: int, gateways: list[int]) -> Mine:
-    """A stopped mine in `folder`, on the old one's disks."""
-    folder.mkdir()
-    mine = Mine(folder, size, reach=4, gateways=gateways)
-    for made in list(folder.iterdir()):
-        shutil.rmtree(made)
-        (old / made.name).rename(made)
-    return mine
-
-
 def go_on(old: Path, folder: Path) -> None:
     mine = reopen(old, folder, 7, [0, 1])
     before = archived(mine.archives[1])
@@ -72,7 +63,8 @@ def resume(old: Path, folder: Path) -> None:
     """The mirror goes on, the shelf comes back, and the consumer gets each event that it has not read, once."""
     mine = reopen(old, folder, 5, [0])
     mine.settings[0]["gateway"]["listen"] = "127.0.2.1"
-    mine.settle()
+    mine.start()  # It has no feed or calendars, and its host has rebooted, so it has only its group's time.
+    eventually(120, lambda: mine.client(3).now().group_interval, "the mine forms no group")
     mine.stamp(3, "new")
     eventually(120, lambda: "new" in archived(mine.archives[0]), "the gateway's archive does not go on")
     code, said = surface.mirror_once(mine, old / "mirror")
