@@ -472,6 +472,19 @@ TEST(RetryKey, ThatWaitsForASlowRestoreHoldsUpNoAlarm) {
   EXPECT_EQ(mesh.results[mesh.last_ticket].copies, 3);
 }
 
+// Crowded sleepers return two entries a second at best.
+TEST(RetryKey, DISABLED_IsFoundInALogThatTakesMinutesToComeBack) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 400, true);
+  mesh.wipe(0);
+  const Nanos began = mesh.now;
+  const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
+  for (; !mesh.results.contains(retry) && mesh.now < began + 300 * kSecond; mesh.run(kMillisecond))
+    mesh.nodes[0].stalled = static_cast<Nanos>(mesh.report(0).restored) * kSecond / 2 > mesh.now - began;
+  ASSERT_TRUE(mesh.results.contains(retry));
+  EXPECT_EQ(mesh.results[retry].id, issued[0].id) << "a second stamp, while a holder is returning the first";
+}
+
 TEST(RetryKey, ComesBackFromVehicles) {
   LogMesh mesh(6, 1, {}, kMaxDevices, {1, 2});
   for (const DeviceId device : {3U, 4U, 5U}) mesh.nodes[device].cut_off = true;
