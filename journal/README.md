@@ -25,6 +25,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Getting below the second-best rule](time/tips.md) | The best source counts if a second route of two hops bears it out, which took 124 µs to 106 for 5 bytes. | Stands. |
 | [Groups under heavy loss](time/groups-under-heavy-loss.md) | Prompt lines and votes in convoy keep a lease at 25% loss, at 338 to 375 µs against a goal of 330. | Partly replaced: [budgets](air/budgets-for-late-traffic.md) limit the doubling of votes. |
 | [Groups, certificates and votes](time/certificates.md) | A group is one fixed datum, and polls come before binding votes. Its time was renewed by signed certificates. | Partly replaced: [lines and leases](time/lines-and-leases.md) took the certificates' place, and kept groups, polls and landmarks. |
+| [Hold each vote to the chip's measured course](time/blackouts-on-two-crystals.md) | A voter saves how its chip runs against its counter and checks each vote against that, which took Linux daemons from 418 and 447 s after a blackout with no feed to at most 226. | Stands. |
 | [Keeping a forecast](time/keeping-forecasts.md) | A forecast is given only as far as its evidence keeps every earlier one, which mended all 82 mines that broke one. | Stands. |
 | [Lines and leases in place of certificates](time/lines-and-leases.md) | Members state lines in their beacons and voters grant leases of 62 s, so nothing waits for agreement or floods signatures. | Partly replaced: the lease is [47 s while a member is missing](time/founding-by-few-rules.md), and [undertakings end](time/margins-that-outlast-their-cause.md). |
 | [Margins that outlast their cause](time/margins-that-outlast-their-cause.md) | An undertaking ends after ten minutes and voters vouch for each other, so a long blackout leaves no margin. | Stands. |
@@ -40,7 +41,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Surveying raw counters, not the datum's time](time/rulers-not-time.md) | Devices survey the four members' raw counters and take the median last, as only a raw counter has known ratings. | Stands. |
 | [The shared page takes the inner edge of each bound](time/the-page-keeps-forecasts.md) | The shared page chooses each edge by itself, so a client's answer stays within what `wait` assured. | Stands. |
 | [Three faults that nothing can see are assumptions, and a gap says when it rests on one](time/gaps-that-rest-on-calendars.md) | A record carries a seam, so that a gap across a blackout says when it rests on real-time clocks. | Partly replaced: [chips](hosts/chips-judged-together.md) and feeds now show most pauses, and the rest count as bugs. |
-| [Time a blackout by the edge of the calendar's tick](time/the-edge-of-the-tick.md) | Finding the real-time clock's tick to a millisecond took a simulated blackout with no feed from an hour to 82 s. | Partly replaced: undertakings [no longer spread without end](time/margins-that-outlast-their-cause.md). |
+| [Time a blackout by the edge of the calendar's tick](time/the-edge-of-the-tick.md) | Finding the real-time clock's tick to a millisecond took a simulated blackout with no feed from an hour to 82 s. | Partly replaced: undertakings [no longer spread without end](time/margins-that-outlast-their-cause.md), and a chip with its own crystal [costs less](time/blackouts-on-two-crystals.md). |
 | [Turning the sweep, and lines that ride it](time/turning-the-sweep.md) | A new group keeps or mirrors the old order of beacons, and a first sweep follows the invitations: tight in 48 s, from about 60. | Stands. |
 | [What the mended timekeeping costs](time/cost-of-mending-the-timekeeping.md) | The fixes of 0.4 cost up to 7 µs of half-width and up to 4% of current. | A measurement of its day. |
 | [When devices speak, and which instant they claim](time/the-sweep.md) | Beacons go out in order of depth, which gave 130 µs where random slots gave 230. Pings lost on rough radios. | Partly replaced: a claim now has [two instants](time/two-instants-in-a-claim.md), and [the sweep is laid differently](time/turning-the-sweep.md). |

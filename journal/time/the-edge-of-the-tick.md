@@ -2,7 +2,7 @@
 
 Finding the real-time clock's tick to a millisecond took a simulated blackout with no feed from an hour to 82 s.
 
-**Status:** Partly replaced: undertakings [no longer spread without end](margins-that-outlast-their-cause.md).
+**Status:** Partly replaced: undertakings [no longer spread without end](margins-that-outlast-their-cause.md), and a chip with its own crystal [costs less](blackouts-on-two-crystals.md).
 
 ## The problem
 

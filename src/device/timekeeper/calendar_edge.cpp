@@ -39,7 +39,9 @@ void CalendarEdge::read(CalendarTime zero, Counter now) {
 void CalendarEdge::take(CalendarTime zero, Nanos lag, Counter now) {
   const Interval<CalendarTime> held = this->zero(now);
   zero_ = {zero, zero + lag};
-  if (zero_.holds(held)) zero_ = held;
+  // A busy host now and then places a tick roughly, which need not undo what is known.
+  if (zero_.holds(held) || (lag > 2 * held.width() && zero_.overlaps(held)))
+    zero_ = {std::max(held.earliest, zero_.earliest), std::min(held.latest, zero_.latest)};
   found_ = read_at_ = now;
   next_ = Counter::never();
 }

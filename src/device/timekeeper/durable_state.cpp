@@ -9,8 +9,9 @@ namespace {
 
 constexpr Nanos kUndertakingGap = 300 * kSecond;
 constexpr Nanos kLongestSearch = 4 * kSecond;
-// A chip that is trimmed makes up for its crystal in steps, of up to 256 cycles.
-constexpr Nanos kTrimStep = 8 * kMillisecond;
+// Each ppm is 2.4 s of waiting after a blackout of ten minutes. With less, a failed disk soon stops the
+// votes.
+constexpr std::int64_t kNarrowSpreadPpb = 8 * kPpm;
 constexpr Nanos kEarlierRecallGap = 600 * kSecond;  // That of earlier releases,
 constexpr Nanos kEarlierWrite = 30 * kSecond;       // and how long their writes could take.
 constexpr int kReadingsToDoubt = 3;  // A host can be held up between reading its counter and its calendar.
@@ -102,11 +103,42 @@ Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
   const Nanos later = *saved.calendar_lag / 2 - (zero.middle() - *calendar_zero_);
   if (saved.recall && saved.recall->at) saved.recall->at = *saved.recall->at + later;
   if (saved.undertaking && saved.undertaking->at) saved.undertaking->at = *saved.undertaking->at + later;
-  // A rated tick that is longer than the chip's own allows for coarser steps.
-  const Nanos step =
-      std::max(kTrimStep, clocks_.calendar.tick > 0 ? calendar_tick() - clocks_.calendar.tick : 0);
-  const Nanos unseen = step + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
+  const Nanos unseen = trim_step() + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
   return *saved.calendar_lag / 2 + zero.half_width() + (clocks_.calendar.one_crystal ? 0 : 2 * unseen);
+}
+
+void DurableState::allow_for_carrier(Saved& saved, Counter now) {
+  const auto chip = saved.chip && saved.chip->at && !saved.by_counter ? saved.chip : std::nullopt;
+  auto& undertaking = saved.undertaking;
+  std::optional<Undertaking> by_course;
+  if (chip && calendar_zero_ && undertaking && undertaking->at && undertaking->narrow_ppb) {
+    const Interval<CalendarTime> zero = edge_.zero(now);
+    by_course = chip->carry(*undertaking, chip->zero.middle().ns - (zero.middle() - *calendar_zero_),
+                            chip->zero.half_width() + zero.half_width() + trim_step() + saved.chips_differ,
+                            now, rules_);
+  }
+  Nanos doubt = saved.by_counter ? 0 : place_by_edge(saved, now) + saved.chips_differ;
+  doubt += doubt / 1000 + rules_.ratings.tick_ns;
+  if (auto& recall = saved.recall) {
+    // Only its guess goes by the chip's rate, so that the next group is founded where the voters expect it.
+    const Nanos gained = chip && recall->at ? chip->gain_by(now) : 0;
+    if (recall->at) recall->at = *recall->at + gained;
+    const Interval<MeshTime> moved{recall->bounds.earliest + gained, recall->bounds.latest + gained};
+    recall->bounds = moved.widened(doubt + drift(gained, kMaxRatePpb));
+  }
+  // The last pledge ran on at the rate of a counter that has stopped since.
+  if (!saved.by_counter && !clocks_.calendar.one_crystal)
+    doubt += drift(longest_lease(rules_), 2 * rules_.ratings.offset_ppb);
+  if (undertaking) undertaking->bounds = undertaking->bounds.widened(doubt);
+  if (by_course) undertaking = by_course;
+  misread_ = 2 * doubt;
+}
+
+// The disk still holds it to that course, which it can no longer check.
+static void leave_course(Saved& wanted, Saved& on_disk) {
+  if (on_disk.chip) on_disk.chip->at.reset();
+  wanted.chip.reset();
+  if (wanted.undertaking) wanted.undertaking->narrow_ppb.reset();
 }
 
 static void name_era(Saved& saved, const Era& era) {
@@ -148,14 +180,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     forget_instants(saved);
     dirty_ = dirty_ || placed;
   }
-  Nanos doubt = saved.by_counter ? 0 : place_by_edge(saved, now) + saved.chips_differ;
-  doubt += doubt / 1000 + rules_.ratings.tick_ns;
-  if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(doubt);
-  // The last pledge ran on at the rate of a counter that has stopped since.
-  if (!saved.by_counter && !clocks_.calendar.one_crystal)
-    doubt += drift(longest_lease(rules_), 2 * rules_.ratings.offset_ppb);
-  if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(doubt);
-  misread_ = 2 * doubt;
+  allow_for_carrier(saved, now);
   if (saved.recall && !saved.by_counter)
     dirty_ = (!std::exchange(saved.rebooted_since, true) && placed) || dirty_;
   // Only a write of this start shows when the calendar has left what the disk says of it.
@@ -164,6 +189,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
   wanted_ = on_disk_ = saved;
+  leave_course(wanted_, on_disk_);
   restored_ = true;
   if (saved.may_have_paused > 0) allow_for_pause(saved.may_have_paused, now);
 }
@@ -192,6 +218,7 @@ void DurableState::on_clock_fault(Counter now) {
 void DurableState::on_parting(std::optional<Slip> slip, Counter now) {
   calendar_zero_.reset();
   edge_.start_afresh(now);
+  leave_course(wanted_, on_disk_);
   for (Saved* saved : {&wanted_, &on_disk_}) {
     if (!slip) forget_instants(*saved);
     if (slip && saved->recall) saved->recall->bounds = slip->widen(saved->recall->bounds);
@@ -250,8 +277,36 @@ Nanos DurableState::strayed(const std::optional<Interval<CalendarTime>>& written
   return written ? std::max<Nanos>({written->earliest - zero.earliest, zero.latest - written->latest, 0}) : 0;
 }
 
+std::optional<Nanos> DurableState::off_course(const ChipCourse& course) const {
+  const CalendarWitness* witness = clocks_.calendar.witness;
+  if (!course.at || (witness != nullptr && witness->edition() != course.edition)) return std::nullopt;
+  const Nanos gain = course.gain_by(edge_.read_at());
+  return strayed({{course.zero.earliest + gain, course.zero.latest + gain}});
+}
+
+bool DurableState::keeps_narrow(const Saved& saved, const Band& exposure) const {
+  if (!saved.undertaking || !saved.undertaking->narrow_ppb) return true;
+  Undertaking narrow = *saved.undertaking;
+  narrow.spread_ppb = *saved.undertaking->narrow_ppb;
+  narrow.truth.reset();
+  const auto off = saved.chip ? off_course(*saved.chip) : 0;
+  return off && narrow.at && narrow.covers(exposure.widened(*off), nullptr) &&
+         exposure.span.latest <= last_pledge_ends(*narrow.at, exposure.span.earliest, rules_);
+}
+
+// While writes fail it keeps the course that it has, as each that may have landed binds its votes.
+void DurableState::renew_course(Counter now) {
+  if (!zero_written_ || !has_second_crystal()) return wanted_.chip.reset();
+  if (failed_ && wanted_.chip && off_course(*wanted_.chip) == 0) return;
+  wanted_.chip = {now, edge_.zero(now).widened(edge_.scatter() / 2), chip_rate_.ppb(), chips_written_};
+  if (wanted_.undertaking && wanted_.undertaking->narrow_ppb) undertaking_written_ = false;
+}
+
 void DurableState::time_edge(CalendarTime zero, std::optional<Nanos> lag, Counter now) {
   lag ? edge_.take(zero, *lag, now) : edge_.read(zero, now);
+  chip_rate_.note(edge_.zero(), now);
+  if (wanted_.chip && wanted_.undertaking && wanted_.undertaking->narrow_ppb)
+    dirty_ = dirty_ || off_course(*wanted_.chip) != 0;
   const bool finer =
       zero_written_ && !edge_.searching() && zero_written_->width() > 4 * zero_to_write(now).width();
   const CalendarWitness* witness = clocks_.calendar.witness;
@@ -319,9 +374,8 @@ std::optional<Mark> DurableState::recalled() const {
 std::optional<Mark> DurableState::carried() const {
   const auto& recall = wanted_.recall;
   if (!recall || !recall->at) return std::nullopt;
-  // A host with no chip has no other clock to go by than the one that carries the time between starts.
-  const bool one_clock = clocks_.counter.name != 0 && clocks_.counter.name == clocks_.calendar.name;
-  if (!remembered_ || one_clock || rules_.tolerated_faults == 0) return Mark{*recall->at, recall->bounds};
+  if (!remembered_ || has_one_clock() || rules_.tolerated_faults == 0)
+    return Mark{*recall->at, recall->bounds};
   // What it measured in this start has since been carried by a counter that only its calendar watched.
   if (counter_strayed_) return std::nullopt;
   return Mark{*recall->at, recall->bounds.widened(2 * calendar_tick() + kMillisecond +
@@ -335,12 +389,13 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
   fresh.settled = offer.settled();
   fresh.unanchored = offer.pledge.unanchored && offer.grant.unanchored;
   if (offer.over_by) fresh.over_by = *offer.over_by + Undertaking::kLasts;
+  if (has_second_crystal()) fresh.narrow_ppb = std::min(kNarrowSpreadPpb, fresh.spread_ppb);
   const auto covers_within = [&](const Saved& saved, Nanos misread) {
     const auto& undertaking = saved.undertaking;
     return undertaking && undertaking->group == fresh.group && (fresh.settled || !undertaking->settled) &&
            (fresh.unanchored || !undertaking->unanchored) &&
            offer.over_by.value_or(MeshTime::never()) <= undertaking->over_by.value_or(MeshTime::never()) &&
-           undertaking->covers(exposure.widened(misread), truth);
+           undertaking->covers(exposure.widened(misread), truth) && keeps_narrow(saved, exposure);
   };
   const auto holds = [&](const Saved& saved) { return covers_within(saved, 0); };
   const bool held = covers_within(on_disk_, misread_ + strayed(zero_on_disk_));
@@ -380,12 +435,13 @@ std::optional<Bytes> DurableState::poll(Counter now) {
   if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
   dirty_ = false;
   ensure(wanted_.era == on_disk_.era && wanted_.seating >= on_disk_.seating, "a saved seating never falls");
+  if (const CalendarWitness* witness = clocks_.calendar.witness) chips_written_ = witness->edition();
+  zero_written_ = has_battery() && calendar_zero_ ? std::optional(zero_to_write(now)) : std::nullopt;
+  renew_course(now);
   writing_ = wanted_;
   asked_at_ = now;
-  if (const CalendarWitness* witness = clocks_.calendar.witness) chips_written_ = witness->edition();
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)
     perhaps_on_disk_.push_back(wanted_);
-  zero_written_ = has_battery() && calendar_zero_ ? std::optional(zero_to_write(now)) : std::nullopt;
   if (!zero_written_) return encode_saved(wanted_, {}, clocks_);
   return encode_saved(wanted_, zero_written_->earliest, clocks_, zero_written_->width());
 }

@@ -22,7 +22,7 @@ enum Flag : unsigned {
   kHasExtras = 1024
 };
 /// A reader skips those that it does not know, so each must be safe to lose.
-enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips, kOverBy };
+enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips, kOverBy, kChipCourse };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16, kHasSeam = 32 };
@@ -185,7 +185,26 @@ Tie read_tie(Reader& in) {
   return tie;
 }
 
-Bytes extras_of(const Saved& saved, std::optional<Nanos> lag, const CalendarWitness* witness) {
+Bytes encode_course(const Saved& saved, const ChipCourse& chip, CalendarTime calendar_zero) {
+  Writer out;
+  out.zigzag(chip.at.value_or(Counter{}).ns);
+  out.zigzag(chip.zero.earliest - calendar_zero);
+  out.natural(chip.zero.width());
+  out.zigzag(chip.ppb);
+  if (saved.undertaking && saved.undertaking->narrow_ppb) out.natural(*saved.undertaking->narrow_ppb);
+  return out.take();
+}
+
+void read_course(Reader& in, Saved& saved) {
+  ChipCourse& chip = saved.chip.emplace(ChipCourse{read_instant(in)});
+  chip.zero.earliest = {in.zigzag(kMaxCounter / 8)};
+  chip.zero.latest = chip.zero.earliest + in.natural(kMaxCounter / 8);
+  chip.ppb = in.zigzag(kMaxRatePpb);
+  if (saved.undertaking && !in.rest().empty()) saved.undertaking->narrow_ppb = in.natural(kMaxRatePpb);
+}
+
+Bytes extras_of(const Saved& saved, std::optional<CalendarTime> calendar_zero, std::optional<Nanos> lag,
+                const CalendarWitness* witness) {
   Writer out;
   const auto add = [&](Extra kind, std::initializer_list<std::int64_t> fields) {
     Writer extra;
@@ -199,7 +218,11 @@ Bytes extras_of(const Saved& saved, std::optional<Nanos> lag, const CalendarWitn
   if (saved.seating != 0) add(kSeating, {saved.seating});
   if (const auto end = saved.undertaking ? saved.undertaking->over_by : std::nullopt)
     add(kOverBy, {std::max<Nanos>(end->ns, 0)});
-  if (witness != nullptr) {
+  if (saved.chip && calendar_zero) {
+    out.varint(kChipCourse);
+    out.sized(encode_course(saved, *saved.chip, *calendar_zero));
+  }
+  if (witness != nullptr && calendar_zero) {
     out.varint(kChips);
     out.sized(witness->note());
   }
@@ -216,6 +239,7 @@ bool read_extras(Reader in, Saved& saved, SavedClocks& clocks) {
                              extra.rest().empty() ? 0 : extra.natural(UINT8_MAX)};
     if (kind == kSeating) saved.seating = static_cast<std::uint32_t>(extra.varint(UINT32_MAX));
     if (kind == kOverBy && saved.undertaking) saved.undertaking->over_by = {extra.natural(kMaxTime)};
+    if (kind == kChipCourse) read_course(extra, saved);
     if (kind == kChips) clocks.chips = extra.rest();
     if (!extra.ok()) in.fail();
   }
@@ -252,7 +276,7 @@ Saved read_version_1(Reader& in) {
 
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks,
                    std::optional<Nanos> lag) {
-  const Bytes extras = extras_of(saved, lag, calendar_zero ? clocks.calendar.witness : nullptr);
+  const Bytes extras = extras_of(saved, calendar_zero, lag, clocks.calendar.witness);
   Writer out;
   out.byte(kVersion);
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
@@ -307,6 +331,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, EraId era, const 
                           : carry_from(then, calendar_zero, clocks, saved);
   if (saved.recall) carry_over(saved.recall->at, carry);
   if (saved.undertaking) carry_over(saved.undertaking->at, carry);
+  if (saved.chip) carry_over(saved.chip->at, carry);
   return saved;
 }
 

@@ -8,6 +8,7 @@
 #include "device/groups/lease/tie.h"
 #include "device/groups/lease/undertaking.h"
 #include "device/groups/recovery/origin.h"
+#include "device/timekeeper/chip_course.h"
 #include "device/wire/news.h"
 
 namespace meshtime {
@@ -25,6 +26,8 @@ struct Saved {
   bool recall_in_doubt = false;   ///< The counter was found broken after it, so it may be far ahead.
   bool rebooted_since = false;    ///< A start that no counter led to has followed it, and gave no time.
   bool ceiling_is_rough = false;  ///< It came of a recall that was not brisk.
+  /// It is decoded with its `zero` less the `calendar_zero` that it was encoded with.
+  std::optional<ChipCourse> chip;
 
   // The rest is not stored.
 

@@ -23,6 +23,8 @@ namespace fs = std::filesystem;
 
 constexpr Nanos kReadEvery = 2 * kSecond;
 constexpr Nanos kPollEvery = 10 * kMillisecond;
+/// Each millisecond by which a second is misplaced is four seconds of waiting after a blackout.
+constexpr Nanos kFinestPoll = 400 * kMicrosecond;
 /// A second that began within a longer span than this is not placed well enough.
 constexpr Nanos kVaguestEdge = 400 * kMillisecond;
 constexpr int kMostBuses = 256;
@@ -90,6 +92,14 @@ struct CalendarChips::Chip {
   std::mutex mutex;
   ChipReading reading;
   bool read_zero = false;
+  bool sought = false;
+
+  /// Reads come closer together as the next second is due. The first may come at any time.
+  [[nodiscard]] Nanos poll_gap(bool first) const {
+    if (!reading.ticked) return first ? 2 * kFinestPoll : kPollEvery;
+    const Nanos phase = (raw_now() - *reading.ticked + reading.lag / 2) % kSecond;
+    return std::clamp((std::min(phase, kSecond - phase) - reading.lag / 2) / 2, kFinestPoll, kPollEvery);
+  }
 
   /// A bus that is not ready reads as zero too. But then the chip's date does not come from the host's.
   bool shows_a_reset(std::uint32_t seconds) {
@@ -101,7 +111,9 @@ struct CalendarChips::Chip {
   /// A chip counts whole seconds, so it is read until it begins another. Returns how long to rest.
   Nanos find_edge() {
     std::optional<std::pair<std::uint32_t, RawTime>> last;
-    for (const RawTime end = raw_now() + kSecond + kVaguestEdge; raw_now() < end; sleep_for(kPollEvery)) {
+    const bool first = !std::exchange(sought, true);
+    for (const RawTime end = raw_now() + kSecond + kVaguestEdge; raw_now() < end;
+         sleep_for(poll_gap(first))) {
       const RawTime before = raw_now();
       const auto seconds = number_in(path / "since_epoch");
       // Drivers give that error for a chip that says that it has lost its power.

@@ -97,7 +97,7 @@ TEST_F(CalendarTest, ItsLagIsThatOfTheLastEdgeAndAWholeSecondOnceThatIsOld) {
   const Calendar calendar = start();
   const RawTime edge = calendar.chips().at(0).ticked.value();
   EXPECT_EQ((calendar.at(edge).ns - calendar.base().shift) % kSecond, 0);
-  EXPECT_GE(calendar.lag(edge), 10 * kMillisecond) << "the edge came at some time between two reads";
+  EXPECT_GE(calendar.lag(edge), 400 * kMicrosecond) << "the edge came at some time between two reads";
   EXPECT_LT(calendar.lag(edge), kSecond / 2);
   EXPECT_EQ(calendar.lag(edge + kEdgeLasts), kSecond);
 }

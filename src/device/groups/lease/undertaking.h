@@ -32,6 +32,8 @@ struct Undertaking {
   std::optional<AgainstTruth> truth;
   /// Mesh time is no later than this when the last lease ends. Absent if the voter had no bounds on it.
   std::optional<MeshTime> over_by;
+  /// A narrower spread that holds too, with a chip's straying counted in. See `ChipCourse`.
+  std::optional<std::int64_t> narrow_ppb;
 
   /// With room for a course like this one to go on for minutes. `tracking` says that it follows live feeds.
   static Undertaking around(const Band& course, const Bearing* truth, bool tracking, const Ratings& ratings);
