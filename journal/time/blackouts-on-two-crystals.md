@@ -37,7 +37,7 @@ Let e be the last tick that the voter saw before its last check, and b the tick 
 
 1. By the check, the pledge is within the narrow bounds on the old counter, and the chip at e is on the course. If the chip was set or had strayed, either that was added to the pledge, or a later row has a course that holds.
 2. The pledge ends at most L after the check, and e is at most 6 s before it. Over that span V and the old counter are both rated, so they part by at most 400 ppm × (L + 6 s), and one step.
-3. A trimmed chip is within one step of a clock that keeps to the rating, so two of its readings are out by at most one step together. Before, one was charged at each end. A chip that takes two steps the same way without the time between them making up for one is outside its rated offset, as it was.
+3. A trimmed chip is within one step of a clock that keeps to the rating, so two of its readings are out by at most one step together. One used to be charged at each end. That also covered a chip which takes two steps the same way within seconds, but such a chip is outside its rated offset.
 4. On V, the bounds run at the old rate less ρ. A pledge that ran on for x has left that line by ρx. The bounds are moved by ρL, and a shorter x has 400 ppm × (L − x) to spare, which is more as |ρ| ≤ 400 ppm.
 5. A pledge that ended earlier leaves mesh time free to follow the bounds. That needs a slope within the steering limit, and any excess is added to the spread.
 6. L is 63 s within 50 s of the undertaking, and 43 s after that. A full pledge that is long over may have been 400 ppm × 20 s further off. That is allowed for, less what mesh time could make up between its end and now.
