@@ -46,6 +46,27 @@ TEST(Links, NeighboursMeetWithinAFewRoundsAndStayInTouchThroughLoss) {
   expect_true_link(tunnel);
 }
 
+TEST(Links, ASuccessorsEdgeAsksForTheAirButNotForOneOutsiderNorForEver) {
+  MineRules rules = TestTunnel::kRules;
+  rules.ratings.timed_frames = true;
+  rules.ratings.channels = 16;
+  TestTunnel tunnel(9, rules);
+  const auto asks_after = [&](Nanos span) {
+    tunnel.run(span);
+    return tunnel.nodes[4].links->take_turns().value().at_front;
+  };
+  tunnel.era_has_time = true;
+  EXPECT_FALSE(asks_after(10 * kSecond));
+  tunnel.nodes[2].group = 8;
+  EXPECT_FALSE(asks_after(5 * kSecond));
+  tunnel.nodes[1].group = 8;
+  EXPECT_TRUE(asks_after(5 * kSecond));
+  tunnel.era_has_time = false;
+  EXPECT_FALSE(asks_after(2 * kSecond));
+  tunnel.era_has_time = true;
+  EXPECT_FALSE(asks_after(200 * kSecond));
+}
+
 TEST(Links, ALinkThatLosesEveryOtherBeaconStillGivesBounds) {
   MineRules rules = TestTunnel::kRules;
   rules.ratings.shock_ppb = 5 * kPpm;

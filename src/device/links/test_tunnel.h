@@ -66,6 +66,7 @@ class TestTunnel {
 
   TestMine mine;
   DeviceId reach = 4;
+  bool era_has_time = false;
   Random random{1};
   std::deque<Node> nodes;
   Nanos now = 1000 * kSecond;
@@ -105,7 +106,8 @@ class TestTunnel {
                          .audience = node.audience,
                          .sweep_group = node.group,
                          .member = node.group == 7 ? device < 2 : device + 2 >= nodes.size(),
-                         .course = Trend{reading.ns, now + node.group_time}},
+                         .course = Trend{reading.ns, now + node.group_time},
+                         .era_has_time = era_has_time},
                         reading, out);
     }
     for (const Message& beacon : out) {

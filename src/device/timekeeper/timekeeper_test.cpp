@@ -423,6 +423,30 @@ TEST(Timekeeper, FeedsThatArePolledSlowlyAndOutOfStepAnchorTheMineSteadily) {
   }
 }
 
+TEST(Timekeeper, TheTimeOfDeadFeedsIsToldToADeviceThatStartsButNotToOrphans) {
+  TestRoom room(9, 3, 1);
+  room.run(70 * kSecond);
+  room.feeds = false;
+  room.run(170 * kSecond);
+  const std::vector<DeviceId> datum = room.nodes[0].keeper->report(room.counter(0)).datum;
+  int told = 0;
+  for (auto& node : room.nodes)
+    node.keeper->links().set_editor([&](const Beacon& beacon) { told += beacon.claim.truth ? 1 : 0; });
+  const GroupId lost = room.answer(0).group;
+  DeviceId survivor = 0;
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    room.nodes[device].paused = device == datum.at(0) || device == datum.at(1);
+    if (!room.nodes[device].paused) survivor = device;
+  }
+  room.run(30 * kSecond);
+  EXPECT_NE(room.answer(survivor).group, lost);
+  EXPECT_EQ(told, 0);
+  room.nodes[survivor].disk.clear();
+  room.start(survivor, 0);
+  room.run(20 * kSecond);
+  EXPECT_LT(room.answer(survivor).true_interval.value().width(), kSecond / 10);
+}
+
 TEST(Timekeeper, AnAnchorSaysThatNoOtherFeedSecondsItsOwn) {
   TestRoom room(6, 1, 1);
   room.run(70 * kSecond);
