@@ -50,6 +50,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
+| [A successor among an accident's stamps](air/a-successor-among-stamps.md) | A successor's edge now demands the air in tunnels too, and orphans are not told the time of dead feeds. In a sealed part with aftershocks, 44 to 47% of the stamps are tight in their group, for 32 to 36%. A plain road gains nothing, and a tighter sweep was left out, as it slows a cold start. | Stands. |
 | [Alarms that flooded the air](air/alarms-that-flooded.md) | A late alarm no longer calls for another gateway while the air is slow and its way seems open. On a dense level with four channels, trials of that took unissued stamps from 791 and 1,293 of 1,660 to about 400, and alarms arrive sooner. | Stands. |
 | [Budgets for what is sent because something is late](air/budgets-for-late-traffic.md) | Each rule that sends because something is late has a budget, which took a crowded junction from 38% of stamps clear in time to 80% or more. | Stands. |
 | [Calling sleepers before sending to them](air/calling-sleepers.md) | A short call before each train halved a stamp's wait. Nothing helped in a blast. | Replaced by [one owner of the air](air/one-owner-of-the-air.md), which kept the calls. |
@@ -74,7 +75,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Vehicles that gather on a ramp](air/traffic.md) | Serving vehicles in a frame of their own keeps fixed devices tight among five vehicles each, though only 56 to 82% of the vehicles are. | Stands. |
 | [Version 4 of the radio protocol](air/radio-version-4.md) | All of 0.4's changes to the frames went into one version, which narrowed intervals and made the median stamp a sixth slower. | Replaced by the frames of 0.5, with [trains](air/trains.md) and [two instants in a claim](time/two-instants-in-a-claim.md). |
 | [What the new air cost](air/what-the-new-air-cost.md) | Trains and the first back-off made five cases worse, and showed that one seed near its limit proves nothing. | A measurement of its day. |
-| [Why a group could not cross a crowd](air/fronts.md) | The edge of a spreading group demands the air for time, which doubled how far a group gets in a crowd. | Stands. |
+| [Why a group could not cross a crowd](air/fronts.md) | The edge of a spreading group demands the air for time, which doubled how far a group gets in a crowd. | Stands, and tunnels now [have fronts too](air/a-successor-among-stamps.md). |
 | [Why dense mines and busy roads lost their time](air/time-is-never-starved.md) | Dense mines lost their time for want of room for echoes. Encores, and links that bear gaps, took a level from 2,640 µs to about 270. | Stands. |
 
 ## Records

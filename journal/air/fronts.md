@@ -2,6 +2,8 @@
 
 The edge of a spreading group demands the air for time, which doubled how far a group gets in a crowd.
 
+**Status:** Stands, and tunnels now [have fronts too](a-successor-among-stamps.md).
+
 ## The problem
 
 Grids and levels on four to six channels had no time after four minutes. On sixteen, `dense-level.toml` took 177 s, at 50 frames a second from each device.
