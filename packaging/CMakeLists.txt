@@ -3,9 +3,13 @@ include(GNUInstallDirs)
 
 # Builds just what is installed.
 add_custom_target(product)
-add_dependencies(product meshtime meshtimed meshtime_shared)
+add_dependencies(product meshtime meshtimed meshtime-lab meshtime_shared)
 
-install(TARGETS meshtime meshtimed meshtime-http meshtime-outlet)
+install(TARGETS meshtime meshtimed meshtime-http meshtime-outlet meshtime-lab)
+install(PROGRAMS ${PROJECT_SOURCE_DIR}/examples/to_mqtt.py TYPE BIN RENAME meshtime-mqtt)
+install(PROGRAMS meshtime-verifier TYPE BIN)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/verifier ${PROJECT_SOURCE_DIR}/scenarios
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/meshtime PATTERN __pycache__ EXCLUDE)
 install(FILES meshtimed.service meshtimed-sleep.service DESTINATION lib/systemd/system)
 install(FILES ${PROJECT_SOURCE_DIR}/apps/daemon/meshtimed.toml hardware-timestamps.conf chrony.conf alerts.yml
               chrony-sockets.conf
@@ -24,12 +28,13 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The meshtime project" CACHE STRING "The package's Maintainer field")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "masterless time service with proven bounds and signed stamps")
 set(CPACK_PACKAGE_DESCRIPTION
-    "Devices on a mesh agree on the time with no master, and stamp events with a\nbound that a stranger can check. Holds the daemon, the command and the library.")
+    "Devices on a mesh agree on the time with no master, and stamp events with a\nbound that a stranger can check. Holds the daemon, the command, the library,\nthe lab, the MQTT bridge and a second verifier.")
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "passwd, tzdata")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3, python3-cbor2, python3-nacl, python3-paho-mqtt")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

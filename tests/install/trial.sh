@@ -115,6 +115,11 @@ use_mine() {
   read -ra flags < <(as crew pkg-config --cflags --libs meshtime)
   as crew cc "${unit%/lib/*}/share/doc/meshtime/examples/now.c" "${flags[@]}" -o now
   as crew ./now
+
+  as crew meshtime-verifier event.record --roster mine/roster --event event.txt
+  as crew meshtime-verifier bundle --help
+  as crew meshtime-mqtt --help
+  as crew meshtime-lab layout "${unit%/lib/*}/share/meshtime/scenarios/one-tunnel.toml"
 }
 
 if (($# != 2)) || [[ $1 != package && $1 != source ]]; then
