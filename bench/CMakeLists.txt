@@ -7,6 +7,7 @@ endfunction()
 
 meshtime_bench(now meshtime::meshtime mt_ipc Threads::Threads)
 meshtime_bench(calls meshtime::meshtime)
+meshtime_bench(instruments meshtime::meshtime)
 meshtime_bench(inquest mt_inquest)
 meshtime_bench(grow mt_inquiry mt_world)
 meshtime_bench(intake mt_gateway)

@@ -2,7 +2,8 @@
 add_executable(example_now now.c)
 add_executable(example_triggers triggers.cpp)
 add_executable(example_blast blast.cpp)
-foreach(example example_now example_triggers example_blast)
+add_executable(example_digitizer digitizer.cpp)
+foreach(example example_now example_triggers example_blast example_digitizer)
   target_link_libraries(${example} PRIVATE meshtime::meshtime meshtime_warnings)
 endforeach()
 

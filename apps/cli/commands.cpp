@@ -8,6 +8,7 @@ void add_stamp_commands(Commands& commands);
 void add_verify_command(Commands& commands);
 void add_explain_command(Commands& commands);
 void add_compare_command(Commands& commands);
+void add_shots_command(Commands& commands);
 void add_trace_command(Commands& commands);
 void add_collect_command(Commands& commands);
 void add_mirror_command(Commands& commands);
@@ -30,6 +31,7 @@ Commands all_commands() {
   add_verify_command(commands);
   add_explain_command(commands);
   add_compare_command(commands);
+  add_shots_command(commands);
   add_trace_command(commands);
   add_collect_command(commands);
   add_mirror_command(commands);

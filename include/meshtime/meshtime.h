@@ -256,6 +256,64 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_get(meshtime_client* client, const 
 /* Frees the texts and records of these stamps. Releasing twice does no harm. */
 void meshtime_release(meshtime_stamp* stamps, size_t count);
 
+/* ---- Instruments ---- */
+
+/* An instant that is known only to lie between two moments of one start. Two captures make one. A stamp is
+ * for one moment, so to prove such an instant, stamp both ends in one batch. */
+typedef struct meshtime_span {
+  meshtime_moment earliest;
+  meshtime_moment latest;
+} meshtime_span;
+
+/* The span of a past instant that was within `error_ns` of when one of this host's clocks read
+ * `timestamp_ns`. CLOCK_MONOTONIC_RAW adds no doubt. CLOCK_MONOTONIC, CLOCK_BOOTTIME and CLOCK_REALTIME can
+ * be steered, which adds about 0.15% of its age if an earlier call on any of them came before it, and
+ * otherwise up to 30%. They read adjtimex. One of CLOCK_REALTIME must be from after the client was opened and
+ * the clock last set. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_span_of(meshtime_client* client, int clock, int64_t timestamp_ns,
+                                                     int64_t error_ns, meshtime_span* out);
+
+/* As `meshtime_answers_at`, with bounds that hold wherever in the span the instant was. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_answer_over(meshtime_client* client, const meshtime_span* span,
+                                                         int64_t timeout_ns, meshtime_answer* out);
+
+/* A digitizer's clock. Its bounds assume that its true rate is always within `ppm` of `rate_hz`, and that
+ * every sample is counted. The client must outlive it. Gives NULL on failure. */
+typedef struct meshtime_sample_clock meshtime_sample_clock;
+MESHTIME_MUST_CHECK meshtime_sample_clock* meshtime_sample_clock_open(meshtime_client* client, double rate_hz,
+                                                                      double ppm);
+/* No other call on it may be running. NULL is allowed. */
+void meshtime_sample_clock_close(meshtime_sample_clock* clock);
+
+/* Says when a sample was taken, within the last two minutes. Each tie must be of a later sample than the
+ * last. MESHTIME_REFUSED or MESHTIME_UNREACHABLE means that the device has no time for it: carry on, and the
+ * other ties cover the gap. MESHTIME_BAD_INPUT is also for a tie that contradicts the rating. Samples after
+ * the last good tie then have no answer until another fits. If samples were lost, open a new clock. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_tie(meshtime_sample_clock* clock, int64_t sample,
+                                                 const meshtime_span* taken, int64_t timeout_ns);
+
+/* The answer for any sample within a year of a tie, without asking the daemon. It has no moment. Away from
+ * the nearest tie its mesh intervals widen by `ppm` + 480 ppm, and true time by `ppm`. Later ties may narrow
+ * it. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_sample_answer(meshtime_sample_clock* clock, int64_t sample,
+                                                           meshtime_answer* out);
+/* The sample's span, for stamping a pick. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_sample_span(meshtime_sample_clock* clock, int64_t sample,
+                                                         meshtime_span* out);
+
+typedef struct meshtime_deadline {
+  meshtime_moment at;
+  int64_t raw_ns;         /* `at` on CLOCK_MONOTONIC_RAW. INT64_MAX if the oscillator is not the host's. */
+  meshtime_interval late; /* Proven bounds on how long after the time the counter will read `at`. */
+  meshtime_answer answer; /* For `at`. */
+} meshtime_deadline;
+
+/* The counter's reading at a mesh time up to 60 s ahead, for a hardware timer. `group` is NULL, or as for
+ * `meshtime_sleep_until_in`. The bound holds even if the daemon then dies, but not across a suspend. It is
+ * tightest within a second of the time. MESHTIME_REFUSED if the time has passed or the device has none. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_counter_at(meshtime_client* client, int64_t time_ns,
+                                                        const meshtime_name* group, meshtime_deadline* out);
+
 #ifdef __cplusplus
 }
 #endif

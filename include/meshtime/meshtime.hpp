@@ -23,6 +23,7 @@ enum class Status {
 
 using Interval = meshtime_interval;
 using Moment = meshtime_moment;
+using Span = meshtime_span;
 using Digest = std::array<std::uint8_t, MESHTIME_DIGEST_SIZE>;
 
 /// Of an era or a group. Times can be compared only under one name.
@@ -100,6 +101,13 @@ struct Wakeup {
   std::int64_t target_ns = 0;
   Interval late{};          ///< Proven bounds on how long after the target `answer` was read.
   std::int64_t missed = 0;  ///< Ticks that were skipped before this one.
+  Answer answer;
+};
+
+struct Deadline {
+  Moment at{};
+  std::optional<std::int64_t> raw_ns;  ///< `at` on CLOCK_MONOTONIC_RAW, if the oscillator is the host's.
+  Interval late{};  ///< Proven bounds on how long after the time the counter will read `at`.
   Answer answer;
 };
 
@@ -209,6 +217,27 @@ class Client {
     return std::vector<Answer>(raw.begin(), raw.end());
   }
 
+  /// For a timestamp of one of the host's clocks, such as CLOCK_MONOTONIC_RAW.
+  [[nodiscard]] Span span_of(int clock, std::int64_t timestamp_ns, Duration error) const {
+    Span span{};
+    check(meshtime_span_of(raw_.get(), clock, timestamp_ns, error.count(), &span));
+    return span;
+  }
+
+  [[nodiscard]] Answer answer_over(const Span& span, Duration timeout = kTimeout) const {
+    meshtime_answer raw{};
+    check(meshtime_answer_over(raw_.get(), &span, timeout.count(), &raw));
+    return Answer(raw);
+  }
+
+  /// The counter's reading at a mesh time, or at one of `group`'s.
+  [[nodiscard]] Deadline counter_at(std::int64_t time_ns, std::optional<Name> group = std::nullopt) const {
+    meshtime_deadline raw{};
+    check(meshtime_counter_at(raw_.get(), time_ns, group ? &*group : nullptr, &raw));
+    return {raw.at, raw.raw_ns != INT64_MAX ? std::optional(raw.raw_ns) : std::nullopt, raw.late,
+            Answer(raw.answer)};
+  }
+
   /// By mesh time, or by that of `group`.
   [[nodiscard]] Wakeup sleep_until(std::int64_t time_ns, std::optional<std::uint64_t> group = std::nullopt,
                                    Duration timeout = Duration::max()) const {
@@ -276,6 +305,8 @@ class Client {
   }
 
  private:
+  friend class SampleClock;
+
   /// Refuses text that C would silently cut short.
   static const char* text(const std::string& given) {
     if (given.find('\0') != std::string::npos)
@@ -298,6 +329,35 @@ class Client {
   };
 
   std::unique_ptr<meshtime_client, void (*)(meshtime_client*)> raw_;
+};
+
+/// A digitizer's clock, whose true rate is within `ppm` of `rate_hz`. The client must outlive it.
+class SampleClock {
+ public:
+  SampleClock(const Client& device, double rate_hz, double ppm)
+      : raw_(meshtime_sample_clock_open(device.raw_.get(), rate_hz, ppm), meshtime_sample_clock_close) {
+    if (!raw_) throw Error(MESHTIME_BAD_INPUT, meshtime_error());
+  }
+  SampleClock(const Client&& device, double rate_hz, double ppm) = delete;
+
+  void tie(std::int64_t sample, const Span& taken, Client::Duration timeout = Client::kTimeout) {
+    Client::check(meshtime_tie(raw_.get(), sample, &taken, timeout.count()));
+  }
+
+  [[nodiscard]] Answer answer(std::int64_t sample) const {
+    meshtime_answer raw{};
+    Client::check(meshtime_sample_answer(raw_.get(), sample, &raw));
+    return Answer(raw);
+  }
+
+  [[nodiscard]] Span span(std::int64_t sample) const {
+    Span found{};
+    Client::check(meshtime_sample_span(raw_.get(), sample, &found));
+    return found;
+  }
+
+ private:
+  std::unique_ptr<meshtime_sample_clock, void (*)(meshtime_sample_clock*)> raw_;
 };
 
 }  // namespace v1

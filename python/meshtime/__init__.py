@@ -1,9 +1,10 @@
 """The time with a proven bound, and signed stamps, from a meshtime device on this host."""
 
-from ._answer import (Answer, GroupInterval, Interval, Moment, Status, format_utc, from_posix, leap_table_expiry,
-                      to_posix)
+from ._answer import (Answer, GroupInterval, Interval, Moment, Span, Status, format_utc, from_posix,
+                      leap_table_expiry, to_posix)
 from ._archive import Incomplete, events, timeline
-from ._client import Archived, BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
+from ._client import (Archived, BadInput, Client, Deadline, Error, Event, InDoubt, Refused, SampleClock, Stamp,
+                      Unreachable, Wakeup)
 from ._compare import Comparison, compare
 from ._verify import NotVerified, verify
 
@@ -13,6 +14,7 @@ __all__ = [
     "BadInput",
     "Client",
     "Comparison",
+    "Deadline",
     "Error",
     "Event",
     "GroupInterval",
@@ -22,6 +24,8 @@ __all__ = [
     "Moment",
     "NotVerified",
     "Refused",
+    "SampleClock",
+    "Span",
     "Stamp",
     "Status",
     "Unreachable",

@@ -39,6 +39,13 @@ class Moment(NamedTuple):
     boot: int
 
 
+class Span(NamedTuple):
+    """An instant that is known only to lie between two moments of one start. To prove it, stamp both."""
+
+    earliest: Moment
+    latest: Moment
+
+
 def format_utc(time_ns: int) -> str:
     """As in 2027-01-04T22:48:18.123456789Z."""
     text = ctypes.create_string_buffer(_native.UTC_SIZE)

@@ -3,7 +3,8 @@
 import ctypes
 import os
 import sys
-from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint8, c_uint32, c_uint64, c_void_p
+from ctypes import (POINTER, c_bool, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint8, c_uint32, c_uint64,
+                    c_void_p)
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +38,14 @@ class Moment(ctypes.Structure):
 
 class Wakeup(ctypes.Structure):
     _fields_ = [("target_ns", c_int64), ("late", Interval), ("missed", c_int64), ("answer", Answer)]
+
+
+class Span(ctypes.Structure):
+    _fields_ = [("earliest", Moment), ("latest", Moment)]
+
+
+class Deadline(ctypes.Structure):
+    _fields_ = [("at", Moment), ("raw_ns", c_int64), ("late", Interval), ("answer", Answer)]
 
 
 class Ticker(ctypes.Structure):
@@ -122,6 +131,14 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "stamp_detailed": (c_int, [c_void_p, POINTER(Event), POINTER(Details), c_size_t, c_int64, POINTER(Stamp)]),
     "get": (c_int, [c_void_p, c_char_p, c_int64, POINTER(Stamp)]),
     "release": (None, [POINTER(Stamp), c_size_t]),
+    "span_of": (c_int, [c_void_p, c_int, c_int64, c_int64, POINTER(Span)]),
+    "answer_over": (c_int, [c_void_p, POINTER(Span), c_int64, _ANSWER]),
+    "sample_clock_open": (c_void_p, [c_void_p, c_double, c_double]),
+    "sample_clock_close": (None, [c_void_p]),
+    "tie": (c_int, [c_void_p, c_int64, POINTER(Span), c_int64]),
+    "sample_answer": (c_int, [c_void_p, c_int64, _ANSWER]),
+    "sample_span": (c_int, [c_void_p, c_int64, POINTER(Span)]),
+    "counter_at": (c_int, [c_void_p, c_int64, POINTER(Name), POINTER(Deadline)]),
 }
 for _name, (_result, _arguments) in _SIGNATURES.items():
     for _function in (getattr(lib, "meshtime_" + _name), getattr(waiting, "meshtime_" + _name)):

@@ -2,7 +2,7 @@
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
-add_library(meshtime_shared SHARED answers.cpp bridge.cpp sleep.cpp stamps.cpp)
+add_library(meshtime_shared SHARED answers.cpp bridge.cpp instruments.cpp sleep.cpp stamps.cpp)
 add_library(meshtime::meshtime ALIAS meshtime_shared)
 meshtime_configure(meshtime_shared PRIVATE)
 target_link_libraries(meshtime_shared PRIVATE mt_client mt_utc)

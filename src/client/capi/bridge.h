@@ -28,6 +28,10 @@ inline Answer unpack(const meshtime_answer* packed) {
   return answer;
 }
 
+inline client::Dial dial_of(const meshtime_name* group) {
+  return group != nullptr ? client::Dial{Name{group->high, group->low}} : client::Dial{};
+}
+
 /// Sets this thread's error text, and returns `result`.
 meshtime_result fail(meshtime_result result, const char* message) noexcept;
 /// The same for the exception that is being handled.

@@ -7,13 +7,10 @@
 using meshtime::Answer;
 using meshtime::MeshTime;
 using meshtime::capi::client_of;
+using meshtime::capi::dial_of;
 using meshtime::client::Dial;
 
 namespace {
-
-Dial dial_of(const meshtime_name* group) {
-  return group != nullptr ? Dial{meshtime::Name{group->high, group->low}} : Dial{};
-}
 
 int64_t since(int64_t target, MeshTime edge) {
   return static_cast<int64_t>(

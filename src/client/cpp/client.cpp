@@ -111,6 +111,40 @@ std::vector<Answer> Client::answers_at(std::span<const ipc::Captured> readings, 
   return answers;
 }
 
+Answer Client::answer_over(const Span& span, Nanos timeout) {
+  const std::array<ipc::Captured, 2> ends{
+      {{span.readings.earliest, span.boot}, {span.readings.latest, span.boot}}};
+  const std::vector<Answer> found = answers_at(ends, timeout);
+  Answer answer = spanning(found[0], found[1]);
+  if (answer.interval && found[0].time && found[1].time)
+    answer.time = Interval<MeshTime>{*found[0].time, *found[1].time}.middle();
+  return answer;
+}
+
+Span Client::span_of(clockid_t clock, Nanos timestamp, Nanos error) {
+  ipc::Snapshot snapshot;
+  if (Counter counter; !page_.read(snapshot, counter)) {
+    ask<ipc::Captured>(ipc::Capture{}, kPatience);
+    // It has just started, or has no page. A reader looks for a new one only so often.
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kPollPeriod));
+    if (!page_.read(snapshot, counter)) {
+      throw std::runtime_error(
+          "the device's counter is not this host's clock, as in the lab, so only captures can be placed on "
+          "it");
+    }
+  }
+  return timestamps_.place(clock, timestamp, error, {snapshot.outlook.boot, snapshot.counter.origin});
+}
+
+Deadline Client::deadline(MeshTime target, const Dial& dial) {
+  ipc::Snapshot snapshot;
+  Counter counter;
+  if (!page_.read(snapshot, counter)) return deadline_for(target, dial, ask_now(), nullptr);
+  Deadline found = deadline_for(target, dial, snapshot.outlook.at(counter), &snapshot.outlook);
+  found.raw = found.answer.counter.ns + snapshot.counter.origin;
+  return found;
+}
+
 ipc::Report Client::report() { return ask<ipc::Report>(ipc::AskReport{}, kPatience); }
 
 void Client::assure(Counter until) { ask<Answer>(ipc::Assure{until}, kPatience); }

@@ -3,9 +3,11 @@
 
 #include <filesystem>
 
+#include "client/cpp/deadline.h"
 #include "client/cpp/order.h"
 #include "client/cpp/ratchet.h"
 #include "client/cpp/stamping.h"
+#include "client/cpp/timestamps.h"
 #include "client/cpp/turnstile.h"
 #include "host/ipc/page.h"
 
@@ -40,6 +42,12 @@ class Client {
   ipc::Captured capture(Nanos timeout = kPatience);
   /// The answer for each past reading, in order.
   std::vector<Answer> answers_at(std::span<const ipc::Captured> readings, Nanos timeout);
+  /// Bounds that hold wherever in the span the instant was. Its `time` is that of the middle.
+  Answer answer_over(const Span& span, Nanos timeout);
+  /// See `Timestamps::place`.
+  Span span_of(clockid_t clock, Nanos timestamp, Nanos error);
+  /// See `deadline_for`.
+  Deadline deadline(MeshTime target, const Dial& dial);
   ipc::Report report();
   /// See `ipc::Assure`.
   void assure(Counter until);
@@ -59,6 +67,7 @@ class Client {
   Ratchet ratchet_;
   ipc::PageReader page_;
   Connections connections_;
+  Timestamps timestamps_;
   /// Each call that stamps has a connection, and a daemon serves only so many.
   Turnstile stamping_{128};
   Turnstile raising_{

@@ -17,19 +17,6 @@
 namespace meshtime {
 namespace {
 
-/// How long the host has been suspended in all, as [least, most].
-Interval<Nanos> time_asleep() {
-  constexpr int kTries = 8;
-  Interval<Nanos> asleep{std::numeric_limits<Nanos>::min(), std::numeric_limits<Nanos>::max()};
-  for (int i = 0; i < kTries; ++i) {
-    const Nanos before = read_clock(CLOCK_MONOTONIC);
-    const Nanos boot = read_clock(CLOCK_BOOTTIME);
-    const Nanos after = read_clock(CLOCK_MONOTONIC);
-    asleep = {std::max(asleep.earliest, boot - after), std::min(asleep.latest, boot - before)};
-  }
-  return asleep;
-}
-
 /// Programs are frozen for longer than this around a suspend, even by the raw clock.
 constexpr Nanos kQuickestSuspend = kMillisecond;
 
@@ -59,6 +46,18 @@ std::uint64_t count_suspends() {
 }
 
 }  // namespace
+
+Interval<Nanos> time_asleep() {
+  constexpr int kTries = 8;
+  Interval<Nanos> asleep{std::numeric_limits<Nanos>::min(), std::numeric_limits<Nanos>::max()};
+  for (int i = 0; i < kTries; ++i) {
+    const Nanos before = read_clock(CLOCK_MONOTONIC);
+    const Nanos boot = read_clock(CLOCK_BOOTTIME);
+    const Nanos after = read_clock(CLOCK_MONOTONIC);
+    asleep = {std::max(asleep.earliest, boot - after), std::min(asleep.latest, boot - before)};
+  }
+  return asleep;
+}
 
 Nanos wall_offset() {
   // Coarse clocks move only at a tick, so between ticks their difference is exact.

@@ -25,6 +25,9 @@ inline HostTime host_now() { return {read_clock(CLOCK_MONOTONIC)}; }
 /// CLOCK_REALTIME less CLOCK_MONOTONIC, exactly. Slewing leaves it alone; a step or a suspend changes it.
 Nanos wall_offset();
 
+/// How long the host has been suspended in all, as [least, most].
+Interval<Nanos> time_asleep();
+
 /// The raw clock's step, if it is so coarse that most readings repeat the last; otherwise 0.
 Nanos raw_clock_step();
 

@@ -1,0 +1,59 @@
+// A digitizer's clock, tied to mesh time at some of its samples. No I/O.
+#pragma once
+
+#include <vector>
+
+#include "client/cpp/timestamps.h"
+#include "common/base/answer.h"
+
+namespace meshtime::client {
+
+/// Every bound assumes that the rate kept its rating, and that no sample went uncounted. Each tie narrows the
+/// others, so the digitizer's crystal carries good time across a stretch in which the device had none.
+class SampleClock {
+ public:
+  /// Past this many, the older ties are thinned, which only widens their samples' bounds.
+  static constexpr std::size_t kMaxTies = 1U << 16U;
+
+  /// Throws BadInput.
+  SampleClock(double rate_hz, double ppm);
+
+  /// `answer` holds for all of `span`. Throws BadInput unless it is later than the last and fits the rating.
+  /// After one that does not fit, samples past the last tie have no answer until another does.
+  void tie(std::int64_t sample, const Span& span, const Answer& answer);
+  /// These throw std::runtime_error if nothing is known of it. The answer has no counter.
+  [[nodiscard]] Answer answer(std::int64_t sample) const;
+  [[nodiscard]] Span span(std::int64_t sample) const;
+
+ private:
+  struct Tie {
+    std::int64_t sample = 0;
+    Span span;
+    Answer answer;
+
+    /// Keeps what both allow, of the same sample. False if they contradict each other.
+    bool narrow(const Tie& other);
+  };
+  /// A tie that was about as tight as any near it. Only these shape `time`, which proves nothing.
+  struct Guide {
+    std::int64_t sample = 0;
+    MeshTime time;
+    Nanos doubt = 0;
+  };
+
+  /// Bounds on the true time from one sample to another.
+  [[nodiscard]] Interval<Nanos> elapsed(std::int64_t from, std::int64_t to) const;
+  [[nodiscard]] Tie carry(const Tie& tie, std::int64_t sample) const;
+  [[nodiscard]] Tie at(std::int64_t sample) const;
+  void guide_by(std::int64_t sample, const Answer& answer);
+  [[nodiscard]] MeshTime guess(std::int64_t sample) const;
+
+  double period_ns_;
+  double tolerance_;
+  std::vector<Tie> ties_;
+  std::vector<Guide> guides_;
+  EraId era_;  ///< Of the guides.
+  bool contradicted_ = false;
+};
+
+}  // namespace meshtime::client

@@ -1,0 +1,184 @@
+// Sample clocks and deadlines, against a world whose true time is known.
+#include "client/cpp/sample_clock.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <random>
+
+#include "client/cpp/deadline.h"
+#include "common/base/error.h"
+
+namespace meshtime::client {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+constexpr Nanos kEpoch = 1'800'000'000 * kSecond;
+
+/// A device's answer for that true time, with the given errors on either side.
+Answer answer_at(Nanos truth, Nanos mesh, Nanos below, Nanos above) {
+  return {.status = Status::synchronized,
+          .reason = Reason::none,
+          .time = MeshTime{kEpoch + mesh},
+          .interval = {{{kEpoch + mesh - below}, {kEpoch + mesh + above}}},
+          .group = 7,
+          .group_interval = {{{kEpoch + mesh - below}, {kEpoch + mesh + above}}},
+          .true_interval = {{{kEpoch + truth - below}, {kEpoch + truth + above}}}};
+}
+
+Span span_at(Nanos counter, Nanos error = 0, BootId boot = 1) {
+  return {{{counter - error}, {counter + error}}, boot};
+}
+
+/// One instant on each clock.
+struct Point {
+  std::int64_t sample = 0;
+  Nanos truth = 0;
+  Nanos mesh = 0;
+  Nanos counter = 0;
+};
+
+/// Each clock's rate leaps about, mostly to the very ends of its rating.
+std::vector<Point> draw_history(std::mt19937_64& random, double rate_hz, double ppm) {
+  const auto off = [&](double most) { return most * 1e-6 * std::array{-1., 1., 1., 0.3}[random() % 4]; };
+  std::vector<Point> points{{.sample = -50}};
+  for (int i = 0; i < 300; ++i) {
+    const auto samples = static_cast<std::int64_t>(1 + random() % (1U << random() % 14));
+    const double error = off(ppm);
+    const double exact = static_cast<double>(samples) * 1e9 / rate_hz / (1 + error);
+    const double passed = error > 0 ? std::ceil(exact) : std::floor(exact);
+    const auto on = [&](double most) {
+      return static_cast<Nanos>(passed) + static_cast<Nanos>(passed * off(most));
+    };
+    const Point& last = points.back();
+    points.push_back(
+        {last.sample + samples, last.truth + on(0), last.mesh + on(480), last.counter + on(200)});
+  }
+  return points;
+}
+
+TEST(SampleClock, EverySampleIsInsideItsBounds) {
+  for (unsigned seed = 1; seed <= 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const double rate_hz = std::array{0.5, 100., 6000., 44100.}[seed % 4];
+    const double ppm = std::array{50., 300., 20'000.}[seed % 3];
+    const std::vector<Point> points = draw_history(random, rate_hz, ppm);
+    const auto doubt = [&] { return static_cast<Nanos>(random() % (1U << random() % 28)); };
+    SampleClock clock(rate_hz, ppm);
+    for (std::size_t i = 20; i < 280; i += 1 + random() % 9) {
+      const auto& [sample, truth, mesh, counter] = points[i];
+      Answer answer = answer_at(truth, mesh, doubt(), doubt());
+      if (i > 20 && random() % 5 == 0) answer = {.true_interval = answer.true_interval};
+      clock.tie(sample, span_at(counter, doubt()), answer);
+    }
+    for (const auto& [sample, truth, mesh, counter] : points) {
+      const Answer found = clock.answer(sample);
+      ASSERT_TRUE(found.true_interval.value().contains({kEpoch + truth})) << seed;
+      ASSERT_TRUE(found.interval.value().contains({kEpoch + mesh})) << seed;
+      ASSERT_TRUE(found.interval.value().contains(found.time.value())) << seed;
+      ASSERT_TRUE(!found.group_interval || found.group_interval->contains({kEpoch + mesh})) << seed;
+      ASSERT_TRUE(clock.span(sample).readings.contains({counter})) << seed;
+    }
+  }
+}
+
+TEST(SampleClock, TheCrystalCarriesTimePastADeviceThatRestartsFarOut) {
+  SampleClock clock(1000, 50);
+  const auto truth = [](std::int64_t sample) { return sample * 999'963; };
+  for (std::int64_t sample = 0; sample < 900'000; sample += 100) {
+    const Nanos at = truth(sample);
+    const bool cut = sample >= 300'000 && sample < 700'000;
+    const Nanos doubt = 50 * kMicrosecond + (cut ? (sample - 300'000) * 480 : 0);
+    Answer answer = answer_at(at, at, doubt, doubt);
+    if (cut && sample >= 500'000) answer.time = *answer.time + 67 * kMillisecond;
+    clock.tie(sample, span_at(at, 0, sample < 500'000 ? 1 : 2), answer);
+    if (sample < 10'000) continue;
+    ASSERT_LT(std::abs(clock.answer(sample + 50).time.value().ns - kEpoch - truth(sample + 50)),
+              200 * kMicrosecond)
+        << sample;
+  }
+  // The ties after the heal narrow those before it.
+  EXPECT_LT(clock.answer(699'000).true_interval.value().half_width(), 200 * kMicrosecond);
+}
+
+TEST(SampleClock, ASlowDriftOutsideTheRatingIsFoundAndNothingIsSaidBeyondIt) {
+  SampleClock clock(1000, 50);
+  const auto tie = [&](std::int64_t sample, Nanos at) {
+    clock.tie(sample, span_at(at, 5000), answer_at(at, at, 100'000, 100'000));
+  };
+  std::int64_t sample = 0;
+  EXPECT_THAT(
+      [&] {
+        for (; sample < 30'000; sample += 10) tie(sample, sample * 1'000'060);
+      },
+      ThrowsMessage<BadInput>(HasSubstr("contradicts the clock's rating")));
+  EXPECT_THAT([&] { (void)clock.answer(sample); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("contradicted")));
+  tie(sample + 10, (sample - 10) * 1'000'060 + 20 * kMillisecond);
+  EXPECT_TRUE(clock.answer(sample + 20).interval);
+}
+
+TEST(SampleClock, ErasAndGroupsAreNotMixed) {
+  SampleClock clock(1, 0);
+  clock.tie(0, span_at(0), answer_at(0, 0, 9, 9));
+  Answer later = answer_at(10 * kSecond, 500 * kSecond, 9, 9);
+  later.era.number = 1;
+  later.group = 8;
+  clock.tie(10, span_at(0, 0, 2), later);
+  EXPECT_EQ(clock.answer(1).era.number, 0);
+  EXPECT_TRUE(clock.answer(1).interval.value().contains({kEpoch + kSecond}));
+  EXPECT_EQ(clock.answer(9).group, 8);
+  EXPECT_TRUE(clock.answer(9).interval.value().contains({kEpoch + 499 * kSecond}));
+}
+
+TEST(SampleClock, OldTiesAreThinnedAndFarSamplesRefused) {
+  SampleClock clock(1000, 50);
+  for (std::int64_t sample = 0; sample < 200'000; ++sample) {
+    const Nanos at = sample * kMillisecond;
+    clock.tie(sample, span_at(at), answer_at(at, at, 1000, 1000));
+  }
+  for (std::int64_t sample = 0; sample < 200'000; sample += 997) {
+    const auto found = clock.answer(sample).true_interval.value();
+    ASSERT_TRUE(found.contains({kEpoch + sample * kMillisecond}) && found.half_width() < 5000) << sample;
+  }
+  EXPECT_THROW((void)clock.answer(INT64_MIN), BadInput);
+  EXPECT_THROW((void)clock.answer(Nanos{1} << 50U), BadInput);
+}
+
+TEST(Deadline, ItsBoundsHoldAtEitherEndOfTheRatings) {
+  for (const Nanos lead : {Nanos{1}, kMillisecond, kSecond, 60 * kSecond}) {
+    const Deadline found = deadline_for({kEpoch + lead}, {}, answer_at(0, 0, 0, 0), nullptr);
+    for (const double rate : {(1 + 480e-6) / (1 - 200e-6), (1 - 480e-6) / (1 + 200e-6)})
+      EXPECT_TRUE(
+          found.late.contains(std::llround(static_cast<double>(found.answer.counter.ns) * rate) - lead));
+  }
+}
+
+TEST(Deadline, ItFollowsTheOutlookAsFarAsThatGoes) {
+  const std::int64_t gain = kGainUnit / 4096;
+  const Outlook outlook{.horizon = kSecond,
+                        .refuse_after = kSecond,
+                        .time_after = {kEpoch, gain},
+                        .interval = {{kEpoch - 500, gain}, {kEpoch + 500, gain}, true},
+                        .status = Status::synchronized};
+  const Deadline near = deadline_for({kEpoch + kSecond}, {}, outlook.at({}), &outlook);
+  EXPECT_NEAR(static_cast<double>(near.answer.counter.ns), 1e9 * 4096 / 4097, 2);
+  EXPECT_TRUE((Interval<Nanos>{-502, 502}.holds(near.late)));
+  EXPECT_GT(deadline_for({kEpoch + 2 * kSecond}, {}, outlook.at({}), &outlook).late.latest, kMillisecond);
+}
+
+TEST(WallSteps, NoReadingThatTheClockMayHaveGivenBeforeAStepIsPlaced) {
+  WallSteps wall({100}, 1000);
+  EXPECT_EQ(wall.place(1150, {200}, 1000), 150);
+  EXPECT_THROW(wall.place(1050, {200}, 1000), std::runtime_error);
+  // Set back by 500 at some time up to 300, when it would have read 1300.
+  EXPECT_THROW(wall.place(1290, {300}, 500), std::runtime_error);
+  EXPECT_THROW(wall.place(1290, {900}, 500), std::runtime_error);
+  EXPECT_EQ(wall.place(1350, {900}, 500), 850);
+  EXPECT_THROW(wall.place(1400, {1000}, 9000), std::runtime_error);
+  EXPECT_EQ(wall.place(10'050, {1100}, 9000), 1050);
+}
+
+}  // namespace
+}  // namespace meshtime::client
