@@ -19,6 +19,8 @@ The options that lost were weighed on paper, unless a figure says otherwise.
 | Deadlines | The shared page's outlook, and beyond it the ratings | A new request for the outlook. Only the lab has no page, and there a deadline 0.4 s ahead is 290 us wide where the page gives 41 |
 | Counting shots | By issuer, against a number that the user must give | By record, which in a first attempt took one record given three times for "3 of 3" |
 
+A simulated device's answers for an hour, through a cut of 300 s and two power cuts, were also given to a sample clock as four ties a second. In six seeds no tied sample was outside its bound on true time, and the best guess was at most 88 us out, where the device's own reached 193. None of those runs restarted 67 ms out, so only a unit test shows that case.
+
 ## What went wrong
 
 - **One trace is not a right trace.** ObsPy joins records that are within half a sample of each other, and then forgets their starts. Every record was within 211 us, and the trace still ended 22 ms out after ten minutes. A measured rate in blockette 100 cannot cure that, as ObsPy takes the first record's and a crystal wanders. So `even_trace.py` resamples.
