@@ -54,6 +54,11 @@ def check_the_command(mine: Path, shot: Shot, limit_us: float) -> None:
     require(shots("--controllers", 4, *records[1:], code=1)[:2] == [3, 1], "a silent controller is overlooked")
     require(shots("--controllers", 4, *records, code=1, at=target + 10**8)[2:] == ["outside"] * 4, "all were early")
     require(shots("--controllers", 4, *records, code=1, within=0.01)[0] == 0, "more is claimed than is proven")
+    archive = mine.with_name("archive")
+    run(BUILD / "bin/meshtime", "collect", archive, *mine.glob("devices/*"), "--roster", mine / "roster")
+    ids = [ask("verify", record, "--roster", mine / "roster")["id"] for record in records]
+    require(shots("--controllers", 4, "--archive", archive, *ids, code=0)[0] == 4, "they are not proven by their ids")
+    require(shots("--controllers", 2, "--archive", archive, ids[0], records[0], code=1)[0] == 1, "one counts as two")
     words = ("shots", "--roster", mine / "roster", "--at", target, "--within-us", limit_us, *records)
     require("PROVEN: 4 of 4" in text(*words, "--controllers", 4), "the verdict is not shown")
     require("of 4 devices" in text(*words, "--controllers", 3, code=2), "a stranger's record makes up the number")
