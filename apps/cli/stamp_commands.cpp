@@ -312,12 +312,25 @@ void warn_of_shortfalls(const std::vector<client::Outcome>& outcomes, const Argu
   }
 }
 
+/// A stamp is worth having without them, so a failure is only told of.
+void ask_for_trails(client::Client& device, const std::vector<ipc::Event>& picks) {
+  for (const ipc::Event& pick : picks) {
+    try {
+      device.keep_trails(pick.at ? *pick.at : device.capture());
+    } catch (const std::runtime_error& error) {
+      return warn(fmt::format("a pick gets no dense trails: {}", error.what()));
+    }
+  }
+}
+
 int stamp(const Arguments& arguments) {
   const std::int64_t least_copies = arguments.integer("--min-copies", 1, 3);
   const Nanos timeout = arguments.seconds("--timeout-s");
   client::Client device(arguments.device());
   const std::vector<Destination> places = destinations(arguments);
-  std::vector<client::Outcome> outcomes = device.stamp(events(arguments), timeout);
+  std::vector<ipc::Event> batch = events(arguments);
+  if (arguments.has("--pick")) ask_for_trails(device, batch);
+  std::vector<client::Outcome> outcomes = device.stamp(std::move(batch), timeout);
   if (!arguments.json()) warn_of_shortfalls(outcomes, arguments);
   const HostTime deadline = host_now() + timeout;
   const bool copied = await_copies(device, outcomes, least_copies, deadline);
@@ -354,6 +367,7 @@ void add_stamp_commands(Commands& commands) {
          "A few words to sign with the stamp; once for all files, or once for each"},
         {"--carry", Parameter::flag, "Put the file's bytes, at most 256, in the record itself"},
         {"--urgent", Parameter::flag, "An alarm, which goes to the surface first"},
+        {"--pick", Parameter::flag, "Ask for dense trails, which give close gaps, without ringing an alarm"},
         {"--wait-delivered", Parameter::flag,
          "Then wait as long again until a gateway has it, and exit 1 if not"},
         {"--retry-key", Parameter::optional, "Any text: the same key and file get the first stamp again"},

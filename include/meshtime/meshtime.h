@@ -239,6 +239,10 @@ const uint8_t* meshtime_data(const meshtime_stamp* stamp, size_t* size);
 /* As it was signed, which for a retry is as it was first asked. */
 bool meshtime_is_urgent(const meshtime_stamp* stamp);
 
+/* For a pick: asks this device and those near it to log dense trails around a moment of the last 20 s, so
+ * that stamps of it can be compared closely. Nothing rings. An older moment gives MESHTIME_REFUSED. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_keep_trails(meshtime_client* client, meshtime_moment at);
+
 /* Waits until a gateway has said that its archive has a stamp of this device's, or gives MESHTIME_TIMED_OUT.
  * The stamp is sent whether or not anybody waits. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_wait_delivered(meshtime_client* client, const char* id,

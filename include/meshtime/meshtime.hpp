@@ -201,6 +201,9 @@ class Client {
     return moment;
   }
 
+  /// See `meshtime_keep_trails`.
+  void keep_trails(Moment at) const { check(meshtime_keep_trails(raw_.get(), at)); }
+
   /// The answer for each captured moment, in order.
   [[nodiscard]] std::vector<Answer> answers_at(const std::vector<Moment>& moments,
                                                Duration timeout = kTimeout) const {

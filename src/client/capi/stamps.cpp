@@ -99,6 +99,13 @@ meshtime_result meshtime_capture(meshtime_client* client, meshtime_moment* out) 
   return fail_by_exception();
 }
 
+meshtime_result meshtime_keep_trails(meshtime_client* client, meshtime_moment at) try {
+  client_of(client).keep_trails({{at.counter_ns}, at.boot});
+  return MESHTIME_OK;
+} catch (const std::exception&) {
+  return fail_by_exception();
+}
+
 meshtime_result meshtime_stamp_events(meshtime_client* client, const meshtime_event* events, size_t count,
                                       int64_t timeout_ns, meshtime_stamp* stamps) {
   return meshtime_stamp_labelled(client, events, nullptr, count, timeout_ns, stamps);

@@ -115,6 +115,8 @@ ipc::Report Client::report() { return ask<ipc::Report>(ipc::AskReport{}, kPatien
 
 void Client::assure(Counter until) { ask<Answer>(ipc::Assure{until}, kPatience); }
 
+void Client::keep_trails(const ipc::Captured& at) { ask<ipc::Captured>(ipc::KeepTrails{at}, kPatience); }
+
 Outcome Client::get(const std::string& id, Nanos timeout) {
   return outcome_of(ask<ipc::Stamped>(ipc::Get{id}, timeout));
 }

@@ -43,6 +43,8 @@ class Client {
   ipc::Report report();
   /// See `ipc::Assure`.
   void assure(Counter until);
+  /// See `ipc::KeepTrails`.
+  void keep_trails(const ipc::Captured& at);
   Outcome get(const std::string& id, Nanos timeout);
   /// True once a gateway has said that its archive has this device's stamp; false at the timeout. It waits
   /// through restarts. Throws std::runtime_error if the device issued no such stamp.

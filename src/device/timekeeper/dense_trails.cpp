@@ -88,11 +88,18 @@ std::optional<Counter> BurstWatch::on_stamp(Counter at) {
 DenseTrails::DenseTrails(BootId boot, bool vehicle, const Pace& pace)
     : boot_(boot), vehicle_(vehicle), period_(pace.period), silence_(pace.silence), ration_(kWholeRation) {}
 
+bool DenseTrails::remembers(Counter at) const {
+  return last_turn_ &&
+         Interval<Counter>{*last_turn_, *last_turn_}.widened(kRoundsKept * kDenseGap).contains(at);
+}
+
+bool DenseTrails::keep_around(Counter at) {
+  if (remembers(at)) stamped_ = stamped_.value_or(Interval<Counter>{at, at}).hull({at, at});
+  return remembers(at);
+}
+
 void DenseTrails::on_stamp(Counter at, bool urgent) {
-  // Nothing is left of an older instant.
-  if (!last_turn_ ||
-      !Interval<Counter>{*last_turn_, *last_turn_}.widened(kRoundsKept * kDenseGap).contains(at))
-    return;
+  if (!remembers(at)) return;
   const auto burst = bursts_.on_stamp(at);
   if (!burst && !urgent) return;
   const Interval<Counter> span = Interval<Counter>{at, at}.hull({burst.value_or(at), burst.value_or(at)});

@@ -47,6 +47,8 @@ class DenseTrails {
   DenseTrails(BootId boot, bool vehicle, const Pace& pace);
 
   void on_stamp(Counter at, bool urgent);
+  /// Asks for the trails around a reading. False if nothing is left of that instant.
+  bool keep_around(Counter at);
   /// Call before each turn. Returns what the beacon should say.
   std::optional<TrailCall> on_turn(const View& view);
   /// Moves out the trails that are to be logged. True if they are the last for now.
@@ -63,6 +65,7 @@ class DenseTrails {
     Bytes body;
   };
 
+  [[nodiscard]] bool remembers(Counter at) const;
   void make(const View& view);
   void heed_events(const View& view);
   void heed_calls(const View& view);

@@ -129,6 +129,13 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::StampUnderTwoKeys& request)
   handle(to, ipc::Stamp{{request.events.begin(), request.events.end()}});
 }
 
+void FrontDesk::handle(const ReplyTo& to, const ipc::KeepTrails& request) {
+  if (request.boot == device_.boot() && request.counter <= arrived_ && device_.keep_trails(request.counter))
+    return clients_.reply(to, ipc::Captured{request});
+  clients_.reply(to, ipc::Refusal{"the device has no dense trails of that moment: it keeps only those of "
+                                  "the last 20 s, and only while it is in a group"});
+}
+
 void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
   if (request.id.size() > kMaxIdBytes) {
     clients_.reply(to, ipc::Refusal{"that is too long to be a stamp's id"});

@@ -55,6 +55,7 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::AnswersAt& request);
   void handle(const ReplyTo& to, const ipc::Stamp& request);
   void handle(const ReplyTo& to, const ipc::StampUnderTwoKeys& request);
+  void handle(const ReplyTo& to, const ipc::KeepTrails& request);
   void handle(const ReplyTo& to, const ipc::Get& request);
   void handle(const ReplyTo& to, const ipc::AskMine& request);
   void handle(const ReplyTo& to, const ipc::AskRoster& request);

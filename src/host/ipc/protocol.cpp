@@ -48,6 +48,8 @@ struct Fields<Captured> {
   static void list(auto& io, auto& v) { io(v.counter, v.boot); }
 };
 template <>
+struct Fields<KeepTrails> : Fields<Captured> {};
+template <>
 struct Fields<Event> {
   static void list(auto& io, auto& v) {
     io(v.digest, v.at, v.retry_key, v.label);

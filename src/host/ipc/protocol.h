@@ -82,6 +82,8 @@ struct AskReport {};
 struct Assure {
   Counter until;
 };
+/// Asks for dense trails around a reading. Answered by `Captured`.
+struct KeepTrails : Captured {};
 /// Answered by `CensusReport`. With no call it only asks about the latest.
 struct AskCensus {
   Bytes call;
@@ -262,7 +264,7 @@ struct Refusal {
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
 using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
                                  FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster, StampUnderTwoKeys,
-                                 AskNewcomers, AskAfar, AskAlarms, Assure>;
+                                 AskNewcomers, AskAfar, AskAlarms, Assure, KeepTrails>;
 using ReplyBody =
     std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows, Freeing,
                  CensusReport, Answers, Mine, RosterBytes, Newcomers, Gathered, Alarms>;
