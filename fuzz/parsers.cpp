@@ -92,6 +92,31 @@ void use_record(ByteView bytes) {
   ensure(inquiry::compare(plain, timing).order == inquiry::Order::cannot_tell, "no event precedes itself");
 }
 
+// Anybody can sign a note, so this signs whatever is said to be one. Its issuer is then the only voter.
+void use_note(ByteView body) {
+  if (!as_text(body).starts_with("meshtime note")) return;
+  static const KeyPair key = ed25519().key_from_seed({});
+  Writer out;
+  out.raw(body);
+  out.raw(key.public_key);
+  out.raw(ed25519().sign(key, out.view()));
+  Verifier verifier(sample_roster());
+  const inquiry::OpenNote note = inquiry::open_note(out.view(), verifier);
+  if (!note.passage) return;
+  (void)inquiry::open_note(inquiry::sign_again(note, key).at(0), verifier);
+  inquiry::Passage voter = *note.passage;
+  voter.voters = {voter.device};
+  voter.faulty_voters = 0;
+  inquiry::Passage sealed = voter;
+  sealed.readings[1].reset();
+  for (const inquiry::Passage& own : {voter, sealed}) {
+    const inquiry::HindsightClock clock(own, {&voter, 1}, sample_roster()->rules().ratings);
+    for (const Counter reading : {note.span.earliest, note.span.latest, note.landmarks[0].counter + kSecond})
+      ensure(clock.at(reading).value_or(Interval<MeshTime>{}).width() >= 0,
+             "hindsight time is never reversed");
+  }
+}
+
 void use_roster(const Roster& roster) {
   for (DeviceId device = 0; device <= std::min<DeviceId>(roster.size(), 64); ++device) {
     ensure(roster.entry(device).has_value() == (device < roster.size()), "a roster lists its devices");
@@ -225,6 +250,7 @@ void brief_forms(ByteView input) {
 
 void records(ByteView input) {
   allowing_refusal([&] { use_record(input); });
+  allowing_refusal([&] { use_note(input); });
   allowing_refusal([&] { ensure_same(encode_payload(decode_payload(input)), input); });
   if (const auto head = peek_packed(input)) {
     const auto terms = std::make_shared<const Bytes>(pack_terms(terms_of(*sample_roster())));

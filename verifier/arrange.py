@@ -23,6 +23,7 @@ def _likeliest(event: Event) -> int:
     if not outer:
         return NEVER
     tight = group if group and group.latest - group.earliest < outer.latest - outer.earliest else outer
+    tight = event.hindsight.bounds if event.hindsight else tight
     return min(max(sum(tight) // 2, outer.earliest), outer.latest)
 
 

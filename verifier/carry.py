@@ -1,5 +1,6 @@
 """Carries a bound on one clock from one reading of another to the next: "Freedom", "project" and "towards"."""
 
+import bisect
 from typing import NamedTuple
 
 from .roster import Terms
@@ -7,7 +8,9 @@ from .wire import SECOND, Bounds
 
 LOWER, UPPER = -1, 1
 SHOCK_GAP = 59 * SECOND
+ONE_SHOCK_EACH = 59_950_000_000
 LONGEST = 10**14
+TIMELINE_PPB = 480_000
 
 
 class Point(NamedTuple):
@@ -97,3 +100,36 @@ def freedom(terms: Terms, issuer_is_fixed: bool, against_true_time: bool) -> Fre
     if not against_true_time:
         rates = (2 * terms.offset_ppb, 2 * terms.shock_ppb, wander + terms.wander_ppb_s)
     return Freedom(*(rate + up(rate, 1000) for rate in rates))
+
+
+def freedom_between(terms: Terms, one_moves: bool, other_moves: bool) -> Freedom:
+    wander = sum(terms.vehicle_wander_ppb_s if moves else terms.wander_ppb_s for moves in (one_moves, other_moves))
+    return freedom(terms, True, False)._replace(wander=wander + up(wander, 1000))
+
+
+def widening_ppb(terms: Terms) -> int:
+    """The most that mesh time can gain on a sound counter, or lose."""
+    return TIMELINE_PPB + terms.offset_ppb + 1000
+
+
+def _by_four(side: int, ties: list[Sample], x: int, free: Freedom) -> list[int]:
+    excess = max(ties[3].x - ties[0].x - ONE_SHOCK_EACH, 0)
+    if excess > min(ties[1].x - ties[0].x, ties[3].x - ties[2].x, ONE_SHOCK_EACH):
+        return []
+    slack = drift(excess, free.shock)
+    first, last = (Sample(at, Bounds(least - slack, most + slack)) for at, (least, most) in (ties[0], ties[3]))
+    return tightest_first(side, [free._replace(shock=0).towards(side, near.edge(side), far, x)
+                                 for near, far in ((ties[1], ties[2]), (ties[1], first), (ties[2], last))])[-1:]
+
+
+def _edge_at(side: int, ties: list[Sample], x: int, free: Freedom) -> int:
+    edges = [free.towards(side, near.edge(side), far, x) for near in ties for far in ties]
+    after = bisect.bisect_right([tie.x for tie in ties], x)
+    if 2 <= after <= len(ties) - 2:
+        edges += _by_four(side, ties[after - 2:after + 2], x, free)
+    return tightest_first(side, edges)[0]
+
+
+def across_ties(ties: list[Sample], x: int, free: Freedom) -> Bounds:
+    """They are in order. The bounds may come out reversed."""
+    return Bounds(_edge_at(LOWER, ties, x, free), _edge_at(UPPER, ties, x, free))

@@ -12,9 +12,10 @@ from .civil import show_time
 from .covers import covered_in
 from .entry import Entry, Stamp, read_entry, read_envelope
 from .excerpt import Excerpt
+from .hindsight import Clock, Hindsight
 from .manifest import ALL_TIME, DOUBTS, Finding
 from .names import named
-from .notes import Note, apply_note, estimate, moment_of, open_note, spans_relied_on
+from .notes import Note, apply_note, covers, estimate, moment_of, open_note, spans_relied_on
 from .parts import SEAM
 from .receipts import Place, Receipt, read_receipt
 from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, number_now,
@@ -56,6 +57,7 @@ class Event(NamedTuple):
     other_tries: list[StampId]
     seam: list[bytes] | None
     """Names the last blackout that calendars bridged before it. None if its device had yet to learn of any."""
+    hindsight: Hindsight | None
 
     @property
     def landmarks(self) -> list[Moment]:
@@ -110,6 +112,10 @@ class Evidence:
         for note in (each for notes in self.notes.values() for each in notes):
             require(note.unwatched or self._is_unbroken(note),
                     f"a note on device {note.issuer.device} relies on its counter while that was unwatched or accused")
+        passages = [note.passage for notes in self.notes.values() for note in notes if note.passage]
+        voters = [each for each in passages if each.device in each.voters]
+        self._clocks = {start: [(note, Clock(note.passage, voters, excerpt.roster.terms)) for note in notes
+                                if note.passage] for start, notes in self.notes.items()}
         self._tries = fold(((issuer_of(entry, excerpt.roster).keys[0].public, entry, index, key)
                             for entries in self._entries.values() for entry in entries[:1]
                             for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index)),
@@ -212,6 +218,10 @@ class Evidence:
                 applied.append(note)
         return answer, applied
 
+    def _hindsight(self, issuer: Start, stamp: Stamp) -> Hindsight | None:
+        found = (clock.at(stamp.counter) for note, clock in self._clocks.get(issuer, []) if covers(note, issuer, stamp))
+        return min(filter(None, found), default=None)
+
     def _seam_of(self, entry: Entry, stamp: Stamp) -> list[bytes] | None:
         seam = [part for part in stamp.parts if part[:1] == bytes([SEAM])]
         bridged = self._version > 4 and entry.binding and entry.binding.calendar == BATTERY
@@ -285,4 +295,4 @@ class Evidence:
                     manifest.stretch(entry.issuer, stamp.counter) if self._version > 2 else ANY_READING,
                     manifest.is_rewound(entry.issuer, stamp.counter), guess,
                     issuer.name_since(entry.roster_version) if self._version > 4 else issuer.name, now, tries.others,
-                    self._seam_of(entry, stamp)))
+                    self._seam_of(entry, stamp), self._hindsight(entry.issuer, stamp) if answer.rough else None))

@@ -3,9 +3,8 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from .carry import freedom, stretched
+from .carry import TIMELINE_PPB, freedom, stretched
 from .events import Event
-from .notes import TIMELINE_PPB
 from .roster import Terms
 from .trails import Moment
 from .wire import SECOND, Bounds
@@ -84,6 +83,9 @@ def compare(first: Event, second: Event, terms: Terms, tied: tuple[Bounds, str] 
 
 def _of_stamps(first: Event, second: Event, terms: Terms, tied: tuple[Bounds, str] | None) -> Comparison:
     gaps = [*_by_scales(first.moment, second.moment), *_by_notes(first, second, terms)]
+    if (start := first.hindsight) and (end := second.hindsight) and start.name == end.name:
+        gaps.append((stretched(end.bounds.earliest - start.bounds.latest, end.bounds.latest - start.bounds.earliest,
+                               TIMELINE_PPB + 1000), "notes"))
     one_counter = first.issuer == second.issuer and not any(
         each.stamp.own_clock_fault or each.stamp.earlier_capture or each.rewound for each in (first, second))
     unbroken = first.unbroken and first.unbroken.earliest <= second.stamp.counter <= first.unbroken.latest

@@ -15,7 +15,7 @@ KNOWN_PAGES = {
                       "48c1f1350286161d4cb70500dec9bab6d12b8210505f64c9f06f9dd757eff97a": 2,
                       "15d1f545aa6e20f5dde2e80d04d76f5a2e7ddaea8575a4d1918eb0b8a196211b": 4,
                       "646a8bdc4a7956e0df76ae2e552c97c6e40d0a606a0196f78dc8a08644e71199": 5,
-                      "da2a015526db43071732f607ac0a7262f4ecb965b34f6a502cf7277e7e8b03bc": 6},
+                      "37f427b6f4041f8c79fc6183ec290bdae4b426a21e82fa1474fbb1eaee4bacfd": 6},
     "README.html": {"81215af717d381523567cf641123a1277b91a4629d064db9caea14e0ec0759ec": 1,
                     "7898e016fa09398f75971ad5d36d19c38af17e932a5389e58f75be90b15c33bf": 2,
                     "fa134044c0bfa68cce1f1822e15519485674e54b288a71b6ba6600630e4a0d05": 4,

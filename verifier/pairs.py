@@ -1,16 +1,14 @@
 """Bounds the gap between two devices' stamps by the trails that tie their counters: docs/formats-inquiry.md."""
 
-import bisect
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import cache, lru_cache
 from typing import NamedTuple
 
-from .carry import LOWER, UPPER, Freedom, Sample, drift, freedom, stretched, tightest_first, up
+from .carry import TIMELINE_PPB, Sample, across_ties, freedom, freedom_between, stretched, up
 from .entry import Entry
 from .events import Event
 from .link_survey import LinkSurvey, link_of
-from .notes import TIMELINE_PPB
 from .order import CANNOT_TELL, COUNTER_MEMORY, Comparison, between, compare
 from .record import survey_for
 from .roster import VEHICLE, Roster
@@ -19,7 +17,6 @@ from .trails import DENSE_ROUND, ROUND, Logged, Moment, Tag, logged_in, tag_of
 from .wire import MAX_COUNTER, SECOND, Bounds, Start
 
 FURTHEST_TIE = 58 * SECOND
-ONE_SHOCK_EACH = 59_950_000_000
 Round = tuple[int, bool]
 """Its time, and whether its trails are dense."""
 Tie = tuple[Sample, int]
@@ -34,24 +31,6 @@ class Tied(NamedTuple):
 
 def _width(bounds: Bounds) -> int:
     return bounds.latest - bounds.earliest
-
-
-def _by_four(side: int, ties: list[Sample], x: int, free: Freedom) -> list[int]:
-    excess = max(ties[3].x - ties[0].x - ONE_SHOCK_EACH, 0)
-    if excess > min(ties[1].x - ties[0].x, ties[3].x - ties[2].x, ONE_SHOCK_EACH):
-        return []
-    slack = drift(excess, free.shock)
-    first, last = (Sample(at, Bounds(least - slack, most + slack)) for at, (least, most) in (ties[0], ties[3]))
-    return tightest_first(side, [free._replace(shock=0).towards(side, near.edge(side), far, x)
-                                 for near, far in ((ties[1], ties[2]), (ties[1], first), (ties[2], last))])[-1:]
-
-
-def _edge_at(side: int, ties: list[Sample], x: int, free: Freedom) -> int:
-    edges = [free.towards(side, near.edge(side), far, x) for near in ties for far in ties]
-    after = bisect.bisect_right([tie.x for tie in ties], x)
-    if 2 <= after <= len(ties) - 2:
-        edges += _by_four(side, ties[after - 2:after + 2], x, free)
-    return tightest_first(side, edges)[0]
 
 
 def _trail_time(event: Event) -> int | None:
@@ -167,10 +146,8 @@ class Pairs:
         if not (ties := self._ties(ruler, target)):
             return None
         terms, samples, reading = self._terms, [each for each, _ in ties], target.stamp.counter
-        wander = sum(terms.vehicle_wander_ppb_s if self._moves(each.issuer) else terms.wander_ppb_s
-                     for each in (ruler, target))
-        free = freedom(terms, True, False)._replace(wander=wander + up(wander, 1000))
-        least, most = (_edge_at(side, samples, reading, free) - ruler.stamp.counter for side in (LOWER, UPPER))
+        free = freedom_between(terms, self._moves(ruler.issuer), self._moves(target.issuer))
+        least, most = (edge - ruler.stamp.counter for edge in across_ties(samples, reading, free))
         gap = stretched(least - 2 * terms.tick_ns, most + 2 * terms.tick_ns, freedom(terms, True, True).slope)
         if least > most or max(-gap.earliest, gap.latest) > COUNTER_MEMORY:
             return None

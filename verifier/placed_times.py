@@ -21,6 +21,8 @@ def _scales(events: list[Event], gaps: list[Bounds | None]) -> list[Scale]:
             scales["true"][row] = answer.true_interval
         if answer.group_interval:
             scales["group", event.moment.era, answer.group][row] = answer.group_interval
+        if event.hindsight:
+            scales["hindsight", event.hindsight.name][row] = event.hindsight.bounds
         if not (event.rewound or event.stamp.earlier_capture or event.stamp.own_clock_fault):
             scales["counter", event.issuer][row] = Bounds(counter, counter)
         if gap and counts[row - 1] and not gap.earliest <= 0 <= gap.latest:
@@ -57,12 +59,22 @@ def reach(at: int, bounds: Bounds) -> int:
     return max(at - bounds.earliest, bounds.latest - at)
 
 
+def _room(event: Event) -> tuple[Bounds, Bounds]:
+    """Its time stays inside the first, and its half-width reaches both edges of the second."""
+    own, shown = event.answer.rough or event.estimate or Bounds(0, 0), shown_bounds(event)
+    tightest = shown if shown and own.earliest <= shown.earliest and shown.latest <= own.latest else own
+    found = event.hindsight
+    if (not found or found.width >= tightest.latest - tightest.earliest
+            or not own.earliest <= sum(found.bounds) // 2 <= own.latest):
+        return own, tightest
+    return Bounds(max(own.earliest, found.bounds.earliest), min(own.latest, found.bounds.latest)), found.bounds
+
+
 def placed_times(events: list[Event], gaps: list[Bounds | None]) -> list[Bounds | None]:
     """Each row's time is the middle of these. `gaps` are against the row above."""
     found = [event.answer.rough or event.estimate for event in events]
-    ranges = [each or Bounds(0, 0) for each in found]
-    tightest = [shown if shown and each.earliest <= shown.earliest and shown.latest <= each.latest else each
-                for each, shown in zip(ranges, map(shown_bounds, events))]
+    rooms = list(map(_room, events))
+    ranges, tightest = [each for each, _ in rooms], [each for _, each in rooms]
     scales = _scales(events, gaps)
     mirrored = ({row: Bounds(-span.latest, -span.earliest) for row, span in scale.items()} for scale in scales)
     negated = _raised(mirrored, [-each.latest for each in ranges], [-each.earliest for each in ranges])

@@ -102,6 +102,9 @@ class Timeline:
                                 gap if basis in ("links", "trails") else None)
             if version > 5:
                 cells["time_ns"] = placed and sum(placed) // 2
+                cells["hindsight"] = event.hindsight and f"{event.hindsight.name:032x}"
+                cells |= _edges("hindsight_earliest_ns", "hindsight_latest_ns",
+                                event.hindsight and event.hindsight.bounds)
             self.rows.append({column: "" if cell is None else str(cell) for column, cell in cells.items()})
 
     def _order_cells(self, at: int | None) -> tuple[object, ...]:

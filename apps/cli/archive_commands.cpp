@@ -34,6 +34,7 @@ int run_reconcile(const Arguments& arguments) {
               .set("dated", counts.dated.load())
               .set("narrower_true", counts.narrower_true.load())
               .set("estimated", counts.estimated.load())
+              .set("hindsight", counts.hindsight.load())
               .set("withheld", counts.withheld.load())
               .set("signer", to_hex(key.public_key)));
     return kYes;
@@ -43,6 +44,9 @@ int run_reconcile(const Arguments& arguments) {
             fmt::format("of {} records, {} are narrower, and {} that had no interval now have one",
                         counts.records.load(), counts.narrower.load(), counts.dated.load()));
   print_row("True time", fmt::format("{} are narrower or newly bounded", counts.narrower_true.load()));
+  if (counts.hindsight > 0)
+    print_row("Hindsight",
+              fmt::format("{} of the notes put both sides of a split on one clock", counts.hindsight.load()));
   if (counts.estimated > 0)
     print_row("Estimated", fmt::format("{} have a time that is not proven, as nobody watched their counters",
                                        counts.estimated.load()));

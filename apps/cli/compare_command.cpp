@@ -68,6 +68,8 @@ void print_range_used(const Timing& timing, Basis basis) {
   if (basis == Basis::group) print_range("by its group's clock", timing.answer.group_interval, false);
   if (basis == Basis::mine || basis == Basis::calendars)
     print_range("by the mine's clock", timing.answer.interval, false);
+  if (basis == Basis::landmarks && timing.hindsight)
+    print_range("in hindsight time", std::optional(timing.hindsight->bounds), false);
   if (basis == Basis::true_time) print_range("in true time", timing.answer.true_interval, true);
   if (basis == Basis::counter) print_row("", fmt::format("by its counter, {} ns", timing.answer.counter.ns));
 }
@@ -95,7 +97,7 @@ std::string_view describe(Basis basis) {
       "the intervals of their one group",
       "the mine-wide intervals",
       "the bounds on true time",
-      "notes, which tie them through their own counters to moments when both had good time",
+      "notes, which tie them through their own counters to moments of good time, or to the voters' counters",
       "calendars, which carried the mine's time through a blackout between them. If most were set meanwhile, "
       "the gap is wrong by as much"};
   return kWords.at(static_cast<std::size_t>(basis));

@@ -270,13 +270,20 @@ inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
 Timed Exhibits::time(const VerifiedRecord& record, const std::vector<Bytes>& more) const {
   const LogId& log = record.entry.log;
   const inquiry::Dossier dossier = judge_ ? judge_->dossier(log.device) : inquiry::Dossier({});
-  const inquiry::NoteBook book =
+  inquiry::NoteBook book =
       judge_ ? inquiry::NoteBook(*judge_, log.device, dossier, more, inquiry::covering(record.stamp().answer))
              : inquiry::NoteBook(more, roster_);
+  if (judge_) {
+    inquiry::VotersPassages voters(*judge_);
+    book.consult(voters);
+  }
   Timed timed{.timing = inquiry::timing_of(record.entry, record.index, dossier.counters().of(log.boot)),
               .problems = book.problems()};
   for (const inquiry::OpenNote* note : book.apply(timed.timing, &timed.of_notes))
     timed.signers.insert(to_hex(note->signer));
+  for (const inquiry::OpenNote* note : book.with_passages()) {
+    if (timed.timing.hindsight) timed.signers.insert(to_hex(note->signer));
+  }
   return timed;
 }
 

@@ -1,6 +1,7 @@
 // The commands that list events: timeline and find.
 #include <fmt/core.h>
 
+#include "accident_summary.h"
 #include "archive_report.h"
 #include "common/base/error.h"
 #include "exhibits.h"
@@ -20,17 +21,34 @@ std::string describe(const UtcDoubt& doubt) {
       doubt.rows, format_gap(doubt.offset));
 }
 
+/// Over the span of the rows, as far as that is within the one that was asked for.
+Parts parts_behind(const std::vector<TimelineRow>& rows, const Archive& archive, const EventQuery& query) {
+  const Interval<MeshTime> asked = query.selection.during.value_or(Interval<MeshTime>{{0}, {kMaxTime}});
+  std::optional<Interval<Nanos>> span;
+  for (const TimelineRow& row : rows) {
+    if (!row.time || row.event.timing.in_doubt) continue;
+    const Nanos at = std::clamp(row.time->at, asked.earliest.ns, asked.latest.ns);
+    span = span.value_or(Interval<Nanos>{at, at}).hull({at, at});
+  }
+  if (!span) return {};
+  const Judge judge(archive, query.threads);
+  return parts_during(*span, archive.devices(), trails_of(archive, judge.catalogue(), Believed::every_link));
+}
+
 void print_summary(const std::vector<TimelineRow>& rows, const Events& events, const Roster& roster,
-                   const std::vector<std::string>& warnings, bool json) {
+                   const std::vector<std::string>& warnings, const std::optional<Parts>& parts, bool json) {
+  const auto sides = parts ? tally_sides(*parts, rows, events.missing) : std::vector<SideTally>();
   const auto count = [&](const auto& holds) { return std::count_if(rows.begin(), rows.end(), holds); };
   const auto ordered = count([](const TimelineRow& row) { return row.previous.order != Order::cannot_tell; });
   const auto witnessed = count([](const TimelineRow& row) { return row.previous.witnessed; });
   const auto doubted = count([](const TimelineRow& row) { return row.event.timing.in_doubt; });
   if (!json) {
-    return print_line(
+    print_line(
         fmt::format("{} events; {} are ordered against the one before, {} of them even if an issuer lied; {} "
                     "are in doubt",
                     rows.size(), ordered, witnessed, doubted));
+    if (parts) print_sides(sides, *parts, roster);
+    return;
   }
   const std::optional<UtcDoubt> doubt = utc_doubt(rows);
   Json listed = Json::array();
@@ -49,6 +67,7 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
                                           .set("least_ns", Json::nanos(doubt->offset.earliest))
                                           .set("most_ns", Json::nanos(doubt->offset.latest))
                                     : Json())
+            .set("sides", parts ? sides_in_json(sides) : Json())
             .set("timeless", events.timeless)
             .set("flags_checked", events.flags_checked));
 }
@@ -100,15 +119,17 @@ int run_timeline(const Arguments& arguments) {
     const Heading heading = heading_of(archive, arguments.text("ARCHIVE"), query, events, verdict);
     page->write(bytes_of(timeline_page(rows, zone(), heading)));
   }
-  if (csv || page) {
-    print_summary(rows, events, roster, reservations(archive, query, events), arguments.json());
+  const auto parts =
+      arguments.has("--summary") ? std::optional(parts_behind(rows, archive, query)) : std::nullopt;
+  if (csv || page || parts) {
+    print_summary(rows, events, roster, reservations(archive, query, events), parts, arguments.json());
   } else if (arguments.json()) {
     for (std::size_t index = 0; index < rows.size(); ++index)
       print(line_of(cells_of(rows[index], index, zone())));
   } else {
     fmt::print("{}", timeline_csv(rows, zone()));
   }
-  const bool in_json = arguments.json() && (csv || page);
+  const bool in_json = arguments.json() && (csv || page || parts);
   if (const auto doubt = utc_doubt(rows); doubt && !in_json) warn(describe(*doubt));
   return warn_of_omissions(archive, query, events, in_json);
 }
@@ -160,6 +181,8 @@ void add_timeline_commands(Commands& commands) {
        with_trust(with_selection({archive_parameter(),
                                   {"--csv", Parameter::optional, "Write CSV here (default: standard output)"},
                                   {"--html", Parameter::optional, "Write a page for people here"},
+                                  {"--summary", Parameter::flag,
+                                   "Print the sides, and their shares that are tight, ordered and missing"},
                                   {"--label", Parameter::optional, "Only stamps whose label holds this text"},
                                   jobs_parameter()})),
        run_timeline});

@@ -9,6 +9,8 @@
 #include "fuzz/small_mine.h"
 #include "host/ipc/protocol.h"
 #include "host/ntp/packet.h"
+#include "inquiry/notes/note.h"
+#include "inquiry/volume.h"
 #include "lab/sim/simulation.h"
 
 namespace meshtime::fuzz {
@@ -48,6 +50,19 @@ class Listener final : public lab::Liar {
   const Folder& folder_;
 };
 
+/// With a knot at each of the entry's trails, and without its signature.
+void add_hindsight_note(const Folder& folder, const Entry& entry) {
+  inquiry::Passage passage;
+  for (const Trail& trail : inquiry::trails_in(entry))
+    passage.knots.push_back({trail.group, {trail.round * kTrailGap}});
+  if (passage.knots.empty()) return;
+  passage.knots.push_back({passage.knots.back().group, passage.knots.back().time + kTrailGap});
+  passage.slacks.resize(passage.knots.size() - 1);
+  const Bytes note = inquiry::sign_note({entry.log.device, entry.log.boot}, {}, {encode_record(entry, 0)},
+                                        ed25519().key_from_seed({}), {}, &passage);
+  folder.add(ByteView(note).first(note.size() - sizeof(PublicKey) - sizeof(Signature)));
+}
+
 void add_disk(const Folder& folder, const DiskView& disk) {
   for (const Row& row : disk({.to = {0xFF}, .limit = 1000})) folder.add(row.value);
   walk_stamp_ids(disk,
@@ -55,6 +70,7 @@ void add_disk(const Folder& folder, const DiskView& disk) {
   const auto add_entry = [&](const Entry& entry) {
     for (const SharedBytes& part : entry.parts) folder.add(*part);
     for (const Note& note : entry.notes) folder.add(note.body);
+    add_hindsight_note(folder, entry);
   };
   for (const LogSpan& span : list_logs(disk)) walk_log(disk, span, {.on_entry = add_entry});
 }

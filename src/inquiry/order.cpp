@@ -178,6 +178,11 @@ Comparison compare(const Timing& first, const Timing& second, const std::optiona
   Tally tally;
   tally.add_scales(a, b, std::nullopt);
   add_landmarks(tally, first, second);
+  if (first.hindsight && second.hindsight && first.hindsight->name == second.hindsight->name) {
+    const auto& [from, to] = std::tie(first.hindsight->bounds, second.hindsight->bounds);
+    tally.add(stretched({to.earliest - from.latest, to.latest - from.earliest}, kAgainstTimeline),
+              Basis::landmarks);
+  }
   const bool one_counter = first.device == second.device && a.boot == b.boot && !first.rewound &&
                            !second.rewound && a.reason != Reason::own_clock_fault &&
                            b.reason != Reason::own_clock_fault;

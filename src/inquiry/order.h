@@ -21,6 +21,12 @@ struct Witnessing {
 };
 Witnessing witnessing_of(const Answer& stated, const Corroboration& heard);
 
+/// Bounds on a clock that both sides of a split share. See inquiry/notes/hindsight.h.
+struct Hindsight {
+  Name name;
+  Interval<MeshTime> bounds;
+};
+
 /// What is known about the instant of one event.
 struct Timing {
   DeviceId device = 0;
@@ -40,6 +46,7 @@ struct Timing {
   Seam seam{};
   bool knows_its_seam = true;  ///< Not if it was made before its device could learn of a blackout.
   bool no_later_than = false;  ///< See `may_be_a_retry`.
+  std::optional<Hindsight> hindsight;
 
   /// With any estimate as its interval: for saying where its device was, and not for proving.
   [[nodiscard]] Answer likely() const;

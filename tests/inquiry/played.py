@@ -1,5 +1,6 @@
 """A simulated tunnel with its archive, and the claims about it that must be true whatever happened in it."""
 
+import itertools
 import json
 from pathlib import Path
 from typing import Any
@@ -9,7 +10,9 @@ from mine import BUILD, FolderTest, run, text
 
 START, SECOND = 1_800_000_000 * 10**9, 10**9
 ANCHORS = 'anchor = {where = "portal", devices = 3}\n'
+ROUND = 20 * SECOND
 Row = dict[str, str]
+Corner = tuple[float, float]
 
 
 def said(*words: object) -> Any:
@@ -19,6 +22,37 @@ def said(*words: object) -> Any:
 
 def span(first_s: int, last_s: int) -> tuple[object, ...]:
     return "--from", START + first_s * SECOND, "--to", START + last_s * SECOND
+
+
+def _clipped(corners: list[Corner], share: float, sign: int, limit: int) -> list[Corner]:
+    """The part of a polygon of two knots' leads in which sign times the lead between them is at most the limit."""
+    kept = []
+    for one, other in zip(corners, corners[1:] + corners[:1]):
+        here, there = (sign * (start + share * (end - start)) - limit for start, end in (one, other))
+        kept += [one] * (here <= 0)
+        if here * there < 0:
+            part = here / (here - there)
+            kept.append((one[0] + part * (other[0] - one[0]), one[1] + part * (other[1] - one[1])))
+    return kept
+
+
+def fits_one_clock(bounds: list[tuple[int, int, int]]) -> bool:
+    """Whether a clock that runs evenly in true time from round to round fits each true time, earliest and latest."""
+    ordered, leads = sorted(bounds, key=lambda each: each[1] + each[2]), (-1e10, 1e10)
+    base = ordered[0][1] - ordered[0][0]
+    last_leg = None
+    for leg, rows in itertools.groupby(ordered, lambda each: (each[1] + each[2]) // 2 // ROUND):
+        least, most = leads if last_leg == leg - 1 else (-1e10, 1e10)
+        corners = [(least, -1e10), (most, -1e10), (most, 1e10), (least, 1e10)]
+        for time, earliest, latest in rows:
+            # Its place on the leg is known only to its width, over which the lead moves by under a thousandth.
+            share, doubt = ((earliest + latest) // 2 - leg * ROUND) / ROUND, (latest - earliest) // 1000
+            corners = _clipped(corners, share, 1, latest - time - base + doubt)
+            corners = _clipped(corners, share, -1, time + base - earliest + doubt)
+        if not corners:
+            return False
+        leads, last_leg = (min(end for _, end in corners), max(end for _, end in corners)), leg
+    return True
 
 
 class Played(FolderTest):
@@ -72,6 +106,9 @@ class Played(FolderTest):
                     self.assertTrue(int(row[f"{gap}_least_ns"]) <= time - above <= int(row[f"{gap}_most_ns"]), row)
             for column in ("surely_after_row", "after_own_row", "after_all_to_row"):
                 self.assertLess(row[column] and times[int(row[column]) - 1] or 0, time, row)
+        for name in {row["hindsight"] for row, time in zip(rows, times) if time} - {""}:
+            self.assertTrue(fits_one_clock([(time, int(row["hindsight_earliest_ns"]), int(row["hindsight_latest_ns"]))
+                                            for row, time in zip(rows, times) if time and row["hindsight"] == name]))
         return listed
 
     def assert_all_is_true(self) -> dict[str, Row]:

@@ -45,7 +45,7 @@ archive::Places Search::stamps(Rows& volume, DeviceId device, const NoteBook& no
   if (!during_) return places;
   for (const OpenNote& note : notes.notes()) {
     const LogId log{device, note.issuer.boot};
-    places[log] = places[log] | catalogue_->at_readings(log, note.span);
+    if (!note.passage) places[log] = places[log] | catalogue_->at_readings(log, note.span);
   }
   if (!undated_.contains(device)) return places;
   // A later try is no event of its own.

@@ -88,7 +88,7 @@ class Cutter {
     }
     for (const Row& row : checkpoints_) excerpt.put(row);
     for (const OpenNote& note : notes_.notes()) {
-      if (records == 0) break;
+      if (records == 0 && !is_a_voters(note)) continue;
       excerpt.put(excerpt_note(device_, note.bytes));
       Interval<Counter>& hull = readings.emplace(LogId{device_, note.issuer.boot}, note.span)->second;
       for (const Answer& landmark : note.landmarks) {
@@ -402,13 +402,13 @@ bool hides_unsalted_findings(const Manifest& manifest, const Shown& shown) {
 }
 
 Shown shown_with(const Selection& selection, std::map<DeviceId, std::vector<LogSpan>>& spans,
-                 const Readings& readings) {
+                 const Readings& readings, const std::set<DeviceId>& voters) {
   return {[&](const Finding& finding) {
             return names_any_of(finding, spans[finding.log.device]) || bears_on(finding, selection, {});
           },
           [&](const LogId& log, Interval<Counter> stretch) {
             const auto [first, end] = readings.equal_range(log);
-            return selection.has(log.device) &&
+            return (selection.has(log.device) || voters.contains(log.device)) &&
                    std::any_of(first, end, [&](const auto& each) { return each.second.overlaps(stretch); });
           }};
 }
@@ -429,6 +429,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     std::mutex mutex;
     std::map<DeviceId, std::vector<LogSpan>> spans;
     Readings readings;
+    std::set<DeviceId> voters;
     std::vector<Row> proofs;
     std::vector<Row> early_proofs;
     std::vector<Interval<MeshTime>> lacked;
@@ -444,6 +445,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                      const std::vector<LogSpan>& chosen = cutter.choose(judge, inventory, search);
                      const std::lock_guard lock(mutex);
                      spans[device] = chosen;
+                     if (std::ranges::any_of(notes.notes(), is_a_voters)) voters.insert(device);
                      made.cut.overlooked += cutter.overlooked();
                      made.records += cutter.copy(judge.covers(), excerpt, readings);
                      proofs.push_back(cutter.proof(inventory.sealed, inventory.unsealed));
@@ -465,7 +467,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     }
     tell_of_retired(archive, lacked, made.missing);
     adopt_seal(archive, stock, excerpt, bearing, made);
-    const Shown shown = shown_with(selection, spans, readings);
+    const Shown shown = shown_with(selection, spans, readings, voters);
     made.is_guessable = hides_unsalted_findings(made.cut.manifest, shown);
     for (const Row& row : excerpt_header(*archive.roster(), made.cut, shown)) excerpt.put(row);
     for (const Row& row : made.cut.manifest.version < 3 ? early_proofs : proofs) excerpt.put(row);

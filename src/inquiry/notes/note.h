@@ -3,6 +3,7 @@
 #pragma once
 
 #include "device/wire/datum.h"
+#include "inquiry/notes/hindsight.h"
 #include "inquiry/order.h"
 #include "verify/verify.h"
 
@@ -10,6 +11,7 @@ namespace meshtime::inquiry {
 
 inline constexpr std::size_t kMaxLandmarks = 2;
 inline constexpr std::int64_t kMaxExcessPpb = 1000 * kPpm;
+inline constexpr Nanos kMaxSlack = 1000 * kSecond;
 inline constexpr std::size_t kMaxSignedNoteBytes = kMaxLandmarks * kMaxRecordBytes + 256;
 
 /// The entry that a landmark was taken from.
@@ -42,19 +44,29 @@ struct OpenNote {
   bool amended = false;          ///< An archive has shown that it proves less than it says.
   /// It vouches only that it found no sign of a fault in the issuer's counter, from landmark to stamp.
   PublicKey signer{};
+  /// A note that has this narrows no interval. It gives hindsight time, and its landmarks are at the knots.
+  std::optional<Passage> passage;
 };
 
 /// The stamp of an entry that has this index, or the trail of a journal's entry.
 Bytes encode_landmark(const Entry& entry, std::size_t index);
+/// Of a passage it takes only the knots and their slacks.
 Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
-                const KeyPair& key, Watch watch = {});
+                const KeyPair& key, Watch watch = {}, const Passage* passage = nullptr);
 /// Checks the note's signature and its landmarks. Throws NotProven.
 OpenNote open_note(ByteView note, Verifier& verifier);
+
+/// Whether other devices' hindsight time may rest on it.
+inline bool is_a_voters(const OpenNote& note) {
+  return note.passage && std::ranges::count(note.passage->voters, note.issuer.device) > 0;
+}
 
 /// Amends the note, unless it allows for as much already.
 void allow_for(OpenNote& note, Watch watch);
 /// Notes that say what an amended one proves.
 std::vector<Bytes> sign_again(const OpenNote& note, const KeyPair& key);
+
+bool covers(const OpenNote& note, const Timing& timing);
 
 enum class Narrowing : std::uint8_t { not_covered, applied, conflict };
 

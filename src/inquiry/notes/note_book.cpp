@@ -5,12 +5,16 @@
 #include "common/base/error.h"
 #include "common/civil/civil.h"
 #include "device/bounds/windows.h"
+#include "device/evidence/trail.h"
 #include "host/provision/keys.h"
 #include "inquiry/notes/unseen_steps.h"
 #include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {
+
+/// A trail is made less than this from its knot.
+constexpr Nanos kBeside = 3 * kSecond;
 
 /// The readings over which it takes the counter to be sound.
 Interval<Counter> reach_of(const OpenNote& note) {
@@ -39,18 +43,51 @@ void amend(std::vector<OpenNote>& notes, const Judge& judge, const CounterBook& 
                          UnseenSteps(judge, note.issuer));
     }
     auto& [counter, steps] = starts.at(note.issuer.boot);
-    if (!counter.unbroken.empty() && note.span.earliest < counter.unbroken[0].earliest) {
+    if (!note.passage && !counter.unbroken.empty() && note.span.earliest < counter.unbroken[0].earliest) {
       note.watched_from = counter.unbroken[0].earliest;
       note.amended = true;
     }
     if (wanted && wanted(note) == NoteUse::counting) continue;
-    Watch watch = steps.within(reach_of(note));
-    watch.unwatched = archive.excerpt() && !counter.is_unbroken(reach_of(note));
-    allow_for(note, watch);
+    allow_for_steps(note, steps);
+    allow_for(note, {.unwatched = archive.excerpt() && !counter.is_unbroken(reach_of(note))});
   }
 }
 
 }  // namespace
+
+void allow_for_steps(OpenNote& note, UnseenSteps& steps) {
+  allow_for(note, steps.within(reach_of(note)));
+  if (!note.passage) return;
+  Passage& passage = *note.passage;
+  for (std::size_t leg = 0; leg < passage.slacks.size(); ++leg) {
+    const auto& [from, to] = std::tie(passage.readings[leg], passage.readings[leg + 1]);
+    if (!from || !to) continue;
+    // Among so few trails, one round's share of a step passes for a steady rate. They reach a round beyond
+    // each knot, unless the stretch ends there.
+    const bool is_inner =
+        leg > 0 && passage.readings[leg - 1] && leg + 1 < passage.slacks.size() && passage.readings[leg + 2];
+    const Nanos rounds =
+        is_inner ? (passage.knots[leg + 1].time - passage.knots[leg].time) / kTrailGap + 2 : 2;
+    const Nanos seen = steps.within({{from->earliest - kBeside}, {to->latest + kBeside}}).slack;
+    const Nanos slack = std::min(seen + divide_up(seen, rounds - 1), kMaxSlack);
+    if (slack <= passage.slacks[leg]) continue;
+    passage.slacks[leg] = slack;
+    note.amended = true;
+  }
+}
+
+const std::vector<Passage>& VotersPassages::of(const std::vector<DeviceId>& voters) {
+  const std::lock_guard lock(mutex_);
+  if (const auto known = passages_.find(voters); known != passages_.end()) return known->second;
+  std::vector<Passage> found;
+  const auto wanted = [](const OpenNote& note) { return note.passage ? NoteUse::full : NoteUse::none; };
+  for (const DeviceId voter : voters) {
+    if (judge_.archive().notes(voter).empty()) continue;
+    const NoteBook book(judge_, voter, judge_.dossier(voter), {}, wanted);
+    for (const OpenNote* note : book.with_passages()) found.push_back(note->passage.value_or(Passage{}));
+  }
+  return passages_[voters] = std::move(found);
+}
 
 bool may_bear_on(const OpenNote& note, Interval<MeshTime> span) {
   // Far more than a counter can drift, or a note allow for.
@@ -143,6 +180,23 @@ void NoteBook::sign_amendments() {
   put_estimates_last();
 }
 
+std::vector<const OpenNote*> NoteBook::with_passages() const {
+  std::vector<const OpenNote*> found;
+  const auto is_uncovered = [&](const LandmarkEntry& origin) { return uncovered_.contains(origin.item); };
+  for (const OpenNote& note : notes_) {
+    if (note.passage && std::ranges::none_of(note.origins, is_uncovered)) found.push_back(&note);
+  }
+  return found;
+}
+
+void NoteBook::consult(VotersPassages& voters) {
+  for (const OpenNote* note : with_passages()) {
+    const Passage own = note->passage.value_or(Passage{});
+    clocks_.emplace_back(OpenNote{.issuer = note->issuer, .span = note->span},
+                         HindsightClock(own, voters.of(own.voters), roster_->rules().ratings));
+  }
+}
+
 void NoteBook::open(const std::vector<Bytes>& notes) {
   Verifier verifier(roster_);
   for (const Bytes& note : notes) {
@@ -166,6 +220,18 @@ std::vector<const OpenNote*> NoteBook::apply(Timing& timing, Judgement* judgemen
     if (apply_note(note, *roster_, timing) != Narrowing::applied) continue;
     applied.push_back(&note);
     for (const LandmarkEntry& origin : note.origins) covered = covered && !uncovered_.contains(origin.item);
+  }
+  const auto rank = [](const Hindsight& each) {
+    return std::tuple(each.bounds.width(), each.name, each.bounds.earliest);
+  };
+  for (const auto& [about, clock] : clocks_) {
+    if (!covers(about, timing) || timing.answer.reason == Reason::own_clock_fault ||
+        !rough_interval(timing.answer))
+      continue;
+    if (const auto bounds = clock.at(timing.answer.counter))
+      timing.hindsight =
+          std::ranges::min(Hindsight{clock.name(), *bounds},
+                           timing.hindsight.value_or(Hindsight{clock.name(), *bounds}), {}, rank);
   }
   if (timing.estimate && judgement != nullptr) {
     judgement->add(

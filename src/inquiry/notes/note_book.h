@@ -18,6 +18,10 @@ using NoteFilter = std::function<NoteUse(const OpenNote&)>;
 /// to be unbroken, and it is not known to be, from the note's first instant to its last.
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier);
 
+class UnseenSteps;
+/// Makes a note allow for each step that those may hide.
+void allow_for_steps(OpenNote& note, UnseenSteps& steps);
+
 /// Whether the note may give a stamp any time near that span.
 bool may_bear_on(const OpenNote& note, Interval<MeshTime> span);
 /// Picks the notes that are about one stamp.
@@ -27,6 +31,20 @@ inline auto covering(const Answer& answer) {
                                                                                  : NoteUse::none;
   };
 }
+
+/// What the voters' notes say of hindsight time. It reads them when they are first needed. Safe from any
+/// thread. The judge must outlive it.
+class VotersPassages {
+ public:
+  explicit VotersPassages(const Judge& judge) : judge_(judge) {}
+  /// Valid as long as this is.
+  const std::vector<Passage>& of(const std::vector<DeviceId>& voters);
+
+ private:
+  const Judge& judge_;
+  std::mutex mutex_;
+  std::map<std::vector<DeviceId>, std::vector<Passage>> passages_;
+};
 
 class NoteBook {
  public:
@@ -43,7 +61,13 @@ class NoteBook {
   /// place, signed by a key that is then forgotten.
   void sign_amendments();
 
-  /// Applies every note that covers the stamp, and returns those. Adds any caution to `judgement`.
+  /// From now on, `apply` gives hindsight time too.
+  void consult(VotersPassages& voters);
+  /// Of its notes with knots, but for any whose landmarks may have been made after an excerpt's root.
+  [[nodiscard]] std::vector<const OpenNote*> with_passages() const;
+
+  /// Applies every note that covers the stamp, and returns those that narrow its answer. Adds any caution to
+  /// `judgement`.
   std::vector<const OpenNote*> apply(Timing& timing, Judgement* judgement = nullptr) const;
   [[nodiscard]] const std::vector<OpenNote>& notes() const { return notes_; }
   /// The fault of each note that is false.
@@ -57,6 +81,7 @@ class NoteBook {
   std::vector<OpenNote> notes_;
   std::set<Digest> uncovered_;  ///< Landmarks that an excerpt does not prove to be under its root.
   std::vector<std::string> problems_;
+  std::vector<std::pair<OpenNote, HindsightClock>> clocks_;  ///< Each with whose stamps it is about.
 };
 
 }  // namespace meshtime::inquiry

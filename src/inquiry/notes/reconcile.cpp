@@ -4,6 +4,7 @@
 
 #include "common/base/error.h"
 #include "host/os/workers.h"
+#include "inquiry/notes/knots.h"
 #include "inquiry/notes/landmarks.h"
 #include "inquiry/notes/note_book.h"
 #include "inquiry/notes/unseen_steps.h"
@@ -65,8 +66,8 @@ class Reconciler {
         counts_(counts) {}
 
   /// Narrows the stamps that lacked mesh time or an anchor, and adds the long spans without the former to
-  /// `splits`.
-  void narrow(Splits& splits, bool wants_truth) {
+  /// `splits`. `outages` gets every such span, even one that has not ended.
+  void narrow(Splits& splits, Splits& outages, bool wants_truth) {
     Landmarks landmarks =
         focus_on(catalogue_ != nullptr ? catalogue_->loose_blocks(log_, wants_truth) : Blocks(), wants_truth);
     if (catalogue_ != nullptr) counts_.records += catalogue_->extent(log_).second;
@@ -77,8 +78,11 @@ class Reconciler {
                 [](const Answer& each) { return !each.true_interval; }}};
     write_notes();
     write_estimates();
-    each_stamp(volume_, issuer_, places_,
-               [&](const Entry& entry, std::size_t index) { count(timing_of(entry, index)); });
+    each_stamp(volume_, issuer_, places_, [&](const Entry& entry, std::size_t index) {
+      count(timing_of(entry, index));
+      const auto outage = outage_around(entry.stamps[index].answer);
+      if (outage && (outages.empty() || outages.back() != outage)) outages.push_back(*outage);
+    });
     const std::vector<Landmark>& mesh = scales_[0].landmarks;
     for (const auto& [key, run] : scales_[0].runs) {
       const std::size_t place = key.first;
@@ -248,6 +252,16 @@ class Reconciler {
     return timing.answer;
   }
 
+  /// If the stamp's device had lost the mine's time, though not its neighbours.
+  [[nodiscard]] std::optional<Interval<MeshTime>> outage_around(const Answer& answer) const {
+    const std::vector<Landmark>& mesh = scales_[0].landmarks;
+    const std::size_t next = scales_[0].run_of(answer.counter);
+    if (answer.status == Status::synchronized || next == 0 ||
+        !counter_.is_unbroken({mesh[next - 1].counter, answer.counter}))
+      return std::nullopt;
+    return Interval<MeshTime>{mesh[next - 1].time, next < mesh.size() ? mesh[next].time : MeshTime::never()};
+  }
+
   void count(const Timing& timing) {
     const Answer& before = timing.answer;
     const Answer after = try_notes(timing);
@@ -314,16 +328,21 @@ void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, 
   for (std::uint32_t version = archive.roster()->version(); version > 0 && !has_had_anchors; --version)
     has_had_anchors = archive.roster()->at_version(version)->has_anchors();
   std::vector<Splits> seen(devices.size());
+  std::vector<Splits> outages(devices.size());
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     // Logs collected since the last run may have put one of its notes in doubt.
     archive.drop_notes(devices[job]);
-    each_start(devices[job], [&](Reconciler start) { start.narrow(seen[job], has_had_anchors); });
+    each_start(devices[job],
+               [&](Reconciler start) { start.narrow(seen[job], outages[job], has_had_anchors); });
     ++counts.devices;
   });
   const Splits splits = longest_distinct(seen);
   run_jobs(threads, splits.empty() ? 0 : devices.size(), [&](std::size_t job) {
     each_start(devices[job], [&](Reconciler start) { start.bridge(splits); });
   });
+  Splits all;
+  for (const Splits& each : outages) all.insert(all.end(), each.begin(), each.end());
+  write_hindsight(judge, std::move(all), key, threads, counts);
 }
 
 }  // namespace meshtime::inquiry

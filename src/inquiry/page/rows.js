@@ -48,9 +48,9 @@ function toRow(cells, index) {
     const [earliest, latest] = [cell(`${scale}earliest_ns`), cell(`${scale}latest_ns`)];
     return earliest ? {from: BigInt(earliest), width: Number(BigInt(latest) - BigInt(earliest))} : null;
   };
-  const [mine, ofGroup, truth] = ['', 'group_', 'true_'].map(span);
+  const [mine, ofGroup, truth, hindsight] = ['', 'group_', 'true_', 'hindsight_'].map(span);
   const outer = mine ?? truth ?? ofGroup;
-  const tight = outer && ofGroup && ofGroup.width < outer.width ? ofGroup : outer;
+  const tight = hindsight ?? (outer && ofGroup && ofGroup.width < outer.width ? ofGroup : outer);
   const halfWidth = Number(cell('half_width_ns'));
   return {
     number: index + 1,
@@ -60,10 +60,11 @@ function toRow(cells, index) {
     // With no range it is an estimate, which the row's caution gives.
     time: outer ? cell('time') : '',
     halfWidth,
-    spans: {mine, ofGroup, truth},
+    spans: {mine, ofGroup, truth, hindsight},
     at: BigInt(cell('time_ns')),
     /** The range that its time is in. */
-    shown: outer,
+    shown: hindsight && outer && 2 * halfWidth < outer.width && hindsight.width < outer.width ? hindsight :
+                                                                                                outer,
     utc: /(Z|[+-]\d\d:\d\d)$/.test(cell('time')),
     tight,
     outer: tight === outer ? null : outer,

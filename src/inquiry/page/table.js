@@ -48,9 +48,9 @@ function rangeWords(row, span) {
  */
 function timeCell(row) {
   if (!row.shown) return element('td', 'time', 'No time is known');
-  const {mine, ofGroup, truth} = row.spans;
+  const {mine, ofGroup, truth, hindsight} = row.spans;
   const clocks = new Map([
-    [mine, 'mine clock'], [truth, 'true time'],
+    [mine, 'mine clock'], [hindsight, 'mine clock in hindsight'], [truth, 'true time'],
     [ofGroup, `group ${groupNumbers.get(row.cell('group'))}'s clock`]
   ]);
   const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : `${clocks.get(row.shown)}, not UTC`;

@@ -40,6 +40,8 @@ std::vector<LoggedLinks> believed_links(const Entry& entry, const Roster& newest
   return trails;
 }
 
+}  // namespace
+
 TrailSource trails_of(const Archive& archive, const Catalogue* catalogue, Believed believed) {
   using Minutes = std::pair<Nanos, Nanos>;
   constexpr Nanos kMinute = 60 * kSecond;
@@ -67,8 +69,6 @@ TrailSource trails_of(const Archive& archive, const Catalogue* catalogue, Believ
     return found;
   };
 }
-
-}  // namespace
 
 PairBook::PairBook(const Archive& archive, const Catalogue* catalogue, Believed believed)
     : PairBook(archive.roster(), trails_of(archive, catalogue, believed)) {}

@@ -18,6 +18,9 @@ using TrailSource = std::function<std::vector<LoggedLinks>(DeviceId, Interval<Na
 /// that it does not.
 enum class Believed : std::uint8_t { surveyed_links, possible_links, every_link };
 
+/// The archive must outlive it.
+TrailSource trails_of(const Archive& archive, const Catalogue* catalogue, Believed believed);
+
 /// Remembers the trails that it has lately read, so it is not thread-safe.
 class PairBook {
  public:

@@ -22,13 +22,14 @@ bool mentions(std::string_view label, const std::string& words) {
 class DeviceEvents {
  public:
   DeviceEvents(const Judge& judge, const Search& search, const EventQuery& query, DeviceId device,
-               std::atomic<std::size_t>& total)
+               VotersPassages& voters, std::atomic<std::size_t>& total)
       : judge_(judge),
         search_(search),
         archive_(judge.archive()),
         query_(query),
         words_(fold_case(query.label)),
         device_(device),
+        voters_(voters),
         total_(total),
         volume_(archive_.volume(device)),
         dossier_(judge.dossier(device, search.concerns(device))),
@@ -47,6 +48,7 @@ class DeviceEvents {
     for (const std::string& problem : notes.problems())
       found_.missing.push_back({.log = {device_}, .detail = problem});
     if (const archive::Places places = search_.stamps(volume_, device_, notes); !places.empty()) {
+      notes.consult(voters_);
       const Verdicts verdicts(judge_, device_, std::move(dossier_), std::move(notes));
       for (const auto& [log, its] : places) {
         for (const auto& [first, end] : its.ranges())
@@ -130,6 +132,7 @@ class DeviceEvents {
   const EventQuery& query_;
   std::string words_;
   DeviceId device_;
+  VotersPassages& voters_;
   std::atomic<std::size_t>& total_;
   Volume volume_;
   Dossier dossier_;
@@ -148,9 +151,10 @@ Events select_events(const Judge& judge, const EventQuery& query) {
   const Search search(judge, query.selection.during, query.digest,
                       !query.label.empty() || !query.selection.former.empty());
   std::vector<Events> shares(devices.size());
+  VotersPassages voters(judge);
   std::atomic<std::size_t> total = 0;
   run_jobs(query.threads, devices.size(), [&](std::size_t job) {
-    shares[job] = DeviceEvents(judge, search, query, devices[job], total).gather();
+    shares[job] = DeviceEvents(judge, search, query, devices[job], voters, total).gather();
   });
   archive.require_current_roster();
   Events events{.missing = judge.general_findings(), .flags_checked = judge.knows_of_flags()};

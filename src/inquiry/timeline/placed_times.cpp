@@ -51,6 +51,7 @@ class Scale {
 /// All but the mine's clock, which no time that stays within its own interval can contradict.
 std::vector<Scale> scales_of(std::span<const TimelineRow> rows) {
   std::map<std::pair<EraId, GroupId>, Scale> groups;
+  std::map<Name, Scale> hindsights;
   std::map<LogId, Scale> counters;
   std::vector<Scale> scales(1);
   const auto counts = [&](std::size_t row) {
@@ -64,6 +65,7 @@ std::vector<Scale> scales_of(std::span<const TimelineRow> rows) {
       scales[0].add(row, in_nanos(*truth));
     if (const auto& group = answer.group_interval; group && in_range(group))
       groups[{answer.era, answer.group}].add(row, in_nanos(*group));
+    if (timing.hindsight) hindsights[timing.hindsight->name].add(row, in_nanos(timing.hindsight->bounds));
     if (!timing.rewound && answer.reason != Reason::own_clock_fault)
       counters[rows[row].event.id.log].add(row, {answer.counter.ns, answer.counter.ns});
     // Notes, or trails, can order two rows that no one clock does.
@@ -73,6 +75,7 @@ std::vector<Scale> scales_of(std::span<const TimelineRow> rows) {
     scales.back().add(row, *gap);
   }
   for (auto& [group, scale] : groups) scales.push_back(std::move(scale));
+  for (auto& [name, scale] : hindsights) scales.push_back(std::move(scale));
   for (auto& [log, scale] : counters) scales.push_back(std::move(scale));
   return scales;
 }
@@ -86,14 +89,23 @@ void raise_until_in_order(std::vector<Scale>& scales, std::vector<Nanos>& values
   }
 }
 
-std::optional<Interval<MeshTime>> range_of(const Timing& timing) {
-  return timing.estimate ? timing.estimate : rough_interval(timing.answer);
-}
+struct Room {
+  Span range;     ///< Its time stays inside.
+  Span tightest;  ///< Its half-width reaches both edges.
+};
 
-/// Bounds on true time that are inside the row's range say more than it, as while the mine is slewed to them.
-Span tightest_within(Span range, const Timing& timing) {
+std::optional<Room> room_of(const Timing& timing) {
+  const auto own = timing.estimate ? timing.estimate : rough_interval(timing.answer);
   const auto shown = shown_time(timing);
-  return shown && range.hull(shown->bounds) == range ? shown->bounds : range;
+  if (!own || !shown) return std::nullopt;
+  const Span range = in_nanos(*own);
+  // Bounds on true time that are inside the range say more than it, as while the mine is slewed to them.
+  const Room room{range, range.holds(shown->bounds) ? shown->bounds : range};
+  if (!timing.hindsight) return room;
+  const Span hindsight = in_nanos(timing.hindsight->bounds);
+  if (hindsight.width() >= room.tightest.width() || !range.contains(hindsight.middle())) return room;
+  return Room{{std::max(range.earliest, hindsight.earliest), std::min(range.latest, hindsight.latest)},
+              hindsight};
 }
 
 Nanos reach(Nanos from, Span span) { return std::max(from - span.earliest, span.latest - from); }
@@ -113,8 +125,8 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
   std::vector<Nanos> less_latest;  // These two are negated, so that lowering is raising.
   std::vector<Nanos> less_earliest;
   for (const TimelineRow& row : rows) {
-    const Span range = in_nanos(range_of(row.event.timing).value_or(Interval<MeshTime>{}));
-    times.push_back(tightest_within(range, row.event.timing).middle());
+    const auto [range, tightest] = room_of(row.event.timing).value_or(Room{});
+    times.push_back(tightest.middle());
     less_latest.push_back(-range.latest);
     less_earliest.push_back(-range.earliest);
   }
@@ -125,11 +137,11 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
     times[row] = std::min(times[row], latest.emplace_back(-less_latest[row]));
   raise_until_in_order(scales, times, latest);
   for (std::size_t row = 0; row < rows.size(); ++row) {
-    const auto range = range_of(rows[row].event.timing);
+    const auto room = room_of(rows[row].event.timing);
     const auto shown = shown_time(rows[row].event.timing);
-    if (!range || !shown) continue;
+    if (!room || !shown) continue;
     const Nanos at = times[row];
-    const Nanos own = reach(at, tightest_within(in_nanos(*range), rows[row].event.timing));
+    const Nanos own = reach(at, room->tightest);
     // It is worth a somewhat wider range to be UTC.
     const Nanos to_utc = reach(at, shown->bounds);
     const bool utc = shown->utc && to_utc / 2 <= own;

@@ -19,9 +19,11 @@ std::optional<Interval<MeshTime>> tightest_interval(const Answer& answer) {
   return outer && group && in_range(group) && group->width() < outer->width() ? group : outer;
 }
 
-/// A group's time may be offset from the mine's, so its middle is kept inside the mine-wide interval.
-MeshTime likeliest(const Answer& answer) {
-  const auto tightest = tightest_interval(answer);
+/// Hindsight time comes first, as both sides of a split share it. That or a group's time may be offset from
+/// the mine's, so its middle is kept inside the mine-wide interval.
+MeshTime likeliest(const Timing& timing) {
+  const Answer& answer = timing.answer;
+  const auto tightest = timing.hindsight ? timing.hindsight->bounds : tightest_interval(answer);
   const auto outer = rough_interval(answer);
   return tightest && outer ? std::clamp(tightest->middle(), outer->earliest, outer->latest)
                            : MeshTime::never();
@@ -42,7 +44,7 @@ void sort_events(std::vector<Event>& events, PairBook* pairs) {
   const auto key = [&](const Event& event) {
     const Answer& answer = event.timing.answer;
     const bool apart = !answer.interval && !answer.true_interval && !placed.contains(answer.group);
-    return std::tuple(apart, likeliest(answer), event.id.log, answer.counter, event.id);
+    return std::tuple(apart, likeliest(event.timing), event.id.log, answer.counter, event.id);
   };
   std::sort(events.begin(), events.end(), [&](const Event& a, const Event& b) { return key(a) < key(b); });
   // A counter, a note or a trail can prove an order that the middles do not show.
@@ -75,7 +77,7 @@ class Orderer {
       if (!same) instants_.push_back({trusted_.size()});
       instants_.back().last = trusted_.size();
       trusted_.push_back(index);
-      reached_.push_back(std::max(likeliest(timing.answer), reached_.empty() ? MeshTime{} : reached_.back()));
+      reached_.push_back(std::max(likeliest(timing), reached_.empty() ? MeshTime{} : reached_.back()));
     }
   }
 
@@ -183,7 +185,7 @@ class Orderer {
   void find_witnessed(std::size_t at) const {
     const Timing& timing = row(at).event.timing;
     if (!timed(at) || !rough_interval(timing.witnessing.span)) return;
-    const MeshTime held = likeliest(timing.answer) + timing.witnessing.within.value_or(0);
+    const MeshTime held = likeliest(timing) + timing.witnessing.within.value_or(0);
     const std::size_t from = std::max(
         at + 1, static_cast<std::size_t>(std::ranges::lower_bound(reached_, held) - reached_.begin()));
     for (std::size_t below = from; below < std::min(from + kNearby, trusted_.size()); ++below) {
