@@ -107,6 +107,12 @@ void use_note(ByteView body) {
   inquiry::Passage voter = *note.passage;
   voter.voters = {voter.device};
   voter.faulty_voters = 0;
+  // A sample has one trail, so the voter is given a reading at each later knot too.
+  for (std::size_t knot = 1; knot < voter.knots.size(); ++knot) {
+    const Nanos leg = voter.knots[knot].time - voter.knots[knot - 1].time;
+    if (const auto last = voter.readings[knot - 1])
+      voter.readings[knot] = {last->earliest + leg, last->latest + leg};
+  }
   inquiry::Passage sealed = voter;
   sealed.readings[1].reset();
   for (const inquiry::Passage& own : {voter, sealed}) {

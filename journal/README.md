@@ -129,6 +129,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Comparing times only on a scale that they share](archive/decision-shared-timescales.md) | Two times are compared only on a scale that both have, and the answer may be unknown. | Stands. |
 | [Drawn histories of an archive](archive/drawn-histories.md) | Whole programs play drawn histories on a disk that knows what was synced, which found five faults that scripts had missed. | Stands. |
 | [Giving records up](archive/retention.md) | Each of four commands that give a copy up must leave the record elsewhere, and leave word of that. | Stands. |
+| [Hindsight time](archive/hindsight-time.md) | Both sides of a split now share one clock, on which 69 to 86% of the open side's accident stamps are tight, from 37 to 38%, and the sealed side's p99 is 2.1 to 2.6 ms, from 12 ms, but 9.7 ms on one seed of three. The records cannot give 95%. | Stands. |
 | [Narrowing stamps after a split](archive/narrowing-by-notes.md) | Notes tie both sides' stamps to the ends of a split, and order 98% of pairs within 10 s, from 75%. | Stands. |
 | [Nearness goes by surveyed links](archive/surveyed-neighbourhoods.md) | Two receipts count together only if the signed survey puts their signers in one neighbourhood. | Stands. |
 | [One archive, and one stream](archive/one-stream.md) | A mirror pulls from every gateway over TLS, and consumers get each event once by a cursor that they keep. | Stands. |

@@ -32,4 +32,4 @@ replaced a bound that is recomputed from evidence with one that is the issuer's 
 ## Left
 
 Certificates record the rate that mesh time really had, which is far steadier than 480 ppm. An archive has only those that some stamp
-used, so they are not chained.
+used, so they are not chained. The first minutes of a split now have [a clock of their own](hindsight-time.md).

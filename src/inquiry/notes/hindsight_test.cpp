@@ -91,7 +91,7 @@ class Split {
   Nanos around_zero(Nanos most) { return random_.below(2 * most + 1) - most; }
 
   Oscillator oscillator() {
-    const Nanos whole = static_cast<Nanos>(instants_.back());
+    const auto whole = static_cast<Nanos>(instants_.back());
     Oscillator made{.offset = static_cast<Exact>(around_zero(10)) * 1e-6L,
                     .wander = static_cast<Exact>(around_zero(1) * kRatings.wander_ppb_s) * 1e-18L,
                     .turn = static_cast<Exact>(random_.below(2) * random_.below(whole)),
