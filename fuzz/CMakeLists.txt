@@ -1,4 +1,4 @@
-meshtime_library(fuzz mt_sim mt_liar mt_host mt_mirror)
+meshtime_library(fuzz mt_sim mt_liar mt_host mt_mirror mt_plan)
 
 add_executable(fuzz-seeds EXCLUDE_FROM_ALL tools/seeds.cpp)
 meshtime_configure(fuzz-seeds PRIVATE)

@@ -29,16 +29,18 @@ void forger(ByteView input);
 void services(ByteView input);
 /// A newcomer and its sponsor, whose frames the input bends.
 void joining(ByteView input);
+/// Centre lines and sensors, through to the plan and its weak spots.
+void plans(ByteView input);
 
 struct Target {
   std::string_view name;
   void (*run)(ByteView);
 };
 
-inline constexpr std::array kTargets{Target{"messages", messages}, Target{"evidence", evidence},
-                                     Target{"records", records},   Target{"rosters", rosters},
-                                     Target{"local", local},       Target{"liar", liar},
-                                     Target{"forger", forger},     Target{"services", services},
-                                     Target{"joining", joining},   Target{"questions", questions}};
+inline constexpr std::array kTargets{
+    Target{"messages", messages},   Target{"evidence", evidence}, Target{"records", records},
+    Target{"rosters", rosters},     Target{"local", local},       Target{"liar", liar},
+    Target{"forger", forger},       Target{"services", services}, Target{"joining", joining},
+    Target{"questions", questions}, Target{"plans", plans}};
 
 }  // namespace meshtime::fuzz

@@ -212,6 +212,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Metering a battery in the lab](lab/metering-batteries.md) | The lab charges for the cryptography and listening that it skips, and both its modes agree to about 1%. | Stands. |
 | [One logbook for each host, and the report made afterwards](lab/process-lab-logbook.md) | Each host appends what it saw to a logbook, and the report is made afterwards. | Stands. |
 | [Opponents that are heard](lab/liars.md) | A liar changes each beacon before it is sealed, so that it is heard, and `hunt` searches for the worst. | Stands. |
+| [Planning from the links alone](lab/planning.md) | A model of hops and loads predicts p99 width and median current within 15% on 20 of 20 drawn mines, and finds falls from the links with no geometry. It plans 7,759 devices in 2 s. The p99 current is only good to 37%. | Stands. |
 | [Running one mine on many threads](lab/simulator-threads.md) | Regions with their own clocks run one mine on many threads, with the same output on any number. | Stands. |
 | [Six seeds with no time](lab/six-seeds-with-no-time.md) | All six excused seeds have a link that has faded on every channel, and only those are excused now. | Stands. |
 | [Storms that judge something](lab/strict-storms.md) | A storm fails if any check has judged nothing, as four once passed on emptied archives. | Stands. |

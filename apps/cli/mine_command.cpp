@@ -10,7 +10,9 @@
 #include "host/monitor/batteries.h"
 #include "host/monitor/mine_page.h"
 #include "host/monitor/readiness.h"
+#include "host/monitor/surveyed_mesh.h"
 #include "host/monitor/witnesses.h"
+#include "host/planning/weak_spots_text.h"
 #include "host/provision/zones.h"
 #include "output.h"
 
@@ -176,10 +178,24 @@ int clear_blast(ipc::Connection& daemon, monitor::Sighting seen, const monitor::
                   arguments.json());
 }
 
+int print_weak_spots(const monitor::Sighting& seen, Nanos within, const Arguments& arguments) {
+  constexpr std::size_t kMostFalls = 10;
+  if (arguments.has("NAME") || arguments.has("--place") || arguments.has("--group"))
+    throw BadInput("--weak-spots is about the whole mine, so it takes no NAME, --place or --group");
+  const auto [mesh, spots] = monitor::judge_survey(seen, within);
+  if (arguments.json()) {
+    print_line(planning::weak_spots_json(spots, mesh));
+  } else {
+    for (const std::string& line : planning::weak_spots_lines(spots, kMostFalls)) print_line(line);
+  }
+  return mesh.posts.empty() ? kNo : kYes;
+}
+
 int mine(const Arguments& arguments) {
   const Nanos within = arguments.integer("--within-us", 1, 1'000'000'000) * kMicrosecond;
   ipc::Connection daemon(arguments.device());
   monitor::Sighting seen = sight_mine(daemon, arguments);
+  if (arguments.has("--weak-spots")) return print_weak_spots(seen, within, arguments);
   if (arguments.has("NAME") || arguments.has("--place")) {
     const monitor::Demand demand{
         arguments.list("NAME"),
@@ -199,16 +215,18 @@ int mine(const Arguments& arguments) {
 }  // namespace
 
 void add_mine_command(Commands& commands) {
-  commands.push_back({"mine",
-                      "On a gateway: show the health of every device, or say GO or NO GO for some",
-                      {{"NAME", Parameter::any_number, "Devices that must all be ready"},
-                       {"--place", Parameter::optional,
-                        "So must all in these zones (with ; between), and all that have no zone"},
-                       {"--group", Parameter::flag, "They need only be tight within one group"},
-                       {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
-                        std::to_string(monitor::kDefaultWithin / kMicrosecond)},
-                       {"--attention", Parameter::flag, "List only the devices that need attention"}},
-                      mine});
+  commands.push_back(
+      {"mine",
+       "On a gateway: show the health of every device, or say GO or NO GO for some",
+       {{"NAME", Parameter::any_number, "Devices that must all be ready"},
+        {"--place", Parameter::optional,
+         "So must all in these zones (with ; between), and all that have no zone"},
+        {"--group", Parameter::flag, "They need only be tight within one group"},
+        {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
+         std::to_string(monitor::kDefaultWithin / kMicrosecond)},
+        {"--weak-spots", Parameter::flag, "Predict which falls and lost gateways would hurt most"},
+        {"--attention", Parameter::flag, "List only the devices that need attention"}},
+       mine});
 }
 
 }  // namespace meshtime::cli

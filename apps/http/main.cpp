@@ -4,13 +4,16 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <mutex>
 
 #include "common/base/text.h"
 #include "host/ipc/connection.h"
 #include "host/monitor/ask_mine.h"
 #include "host/monitor/metrics.h"
 #include "host/monitor/mine_page.h"
+#include "host/monitor/surveyed_mesh.h"
 #include "host/os/child.h"
+#include "host/planning/weak_spots_text.h"
 #include "host/web/server.h"
 
 namespace meshtime {
@@ -44,6 +47,8 @@ class WebSite {
     serve_mine("/mine.json", monitor::mine_json, web::kJson);
     server_.routes().Get("/alarms.json",
                          [this](const Request&, Response& response) { serve_alarms(response); });
+    server_.routes().Get("/weak-spots.json",
+                         [this](const Request&, Response& response) { serve_weak_spots(response); });
     server_.start();
   }
 
@@ -69,12 +74,35 @@ class WebSite {
     throw ipc::Unreachable("the daemon refuses to answer");
   }
 
-  [[nodiscard]] std::optional<monitor::MineView> mine() const {
+  [[nodiscard]] std::optional<monitor::Sighting> sight() const {
     ipc::Connection daemon(folder_);
-    const auto seen = monitor::ask_mine(daemon, folder_, kDaemonPatience, roster_.load());
-    if (!seen) return std::nullopt;
-    roster_ = seen->roster;
-    return seen->judge(within_);
+    auto seen = monitor::ask_mine(daemon, folder_, kDaemonPatience, roster_.load());
+    if (seen) roster_ = seen->roster;
+    return seen;
+  }
+
+  [[nodiscard]] std::optional<monitor::MineView> mine() const {
+    const auto seen = sight();
+    return seen ? std::optional(seen->judge(within_)) : std::nullopt;
+  }
+
+  /// They can take seconds to find. So they are kept for a while, and never hold up a second worker.
+  void serve_weak_spots(Response& response) {
+    constexpr Nanos kKeptFor = 30 * kSecond;
+    const std::unique_lock finding(finding_, std::try_to_lock);
+    if (!finding) return web::refuse(response, 503, "The weak spots are being found: ask again shortly.\n");
+    try {
+      if (weak_spots_.empty() || monitor::roll_clock() > found_at_ + kKeptFor) {
+        const auto seen = sight();
+        if (!seen) return web::refuse(response, 404, kNoGateway);
+        const auto [mesh, spots] = monitor::judge_survey(*seen, within_);
+        weak_spots_ = planning::weak_spots_json(spots, mesh);
+        found_at_ = monitor::roll_clock();
+      }
+      response.set_content(weak_spots_, web::kJson);
+    } catch (const std::runtime_error& error) {
+      web::refuse(response, 503, fmt::format("{}\n", error.what()));
+    }
   }
 
   [[nodiscard]] ipc::Alarms alarms() const { return ask<ipc::Alarms>(ipc::AskAlarms{}); }
@@ -123,6 +151,9 @@ class WebSite {
   Nanos within_;
   std::string address_;
   mutable std::atomic<RosterPtr> roster_;
+  std::mutex finding_;  ///< Guards the next two.
+  std::string weak_spots_;
+  Nanos found_at_ = 0;
   web::Server server_;
 };
 

@@ -3,6 +3,7 @@ meshtime_program(meshtime-lab
   mt_describe
   mt_liar
   mt_page
+  mt_plan
   mt_run
   mt_sim
   mt_sweep

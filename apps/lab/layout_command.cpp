@@ -6,12 +6,17 @@
 #include <memory>
 
 #include "apps/lab/commands.h"
+#include "common/base/error.h"
 #include "lab/describe/describe.h"
 
 namespace meshtime::lab {
 namespace {
 
 void print_layout(const Scenario& scenario) {
+  if (const double spacing_m = scenario.layout.spacing_m(); scenario.mine.range_m < spacing_m) {
+    throw BadInput(fmt::format("this mine has no links, as range_m = {} is less than spacing_m = {}",
+                               scenario.mine.range_m, spacing_m));
+  }
   const Mine mine(scenario);
   const check::Setup setup = describe_setup(mine, "");
   std::size_t link_ends = 0;
@@ -22,6 +27,8 @@ void print_layout(const Scenario& scenario) {
   }
   fmt::print("{} tunnels, {} fixed devices, {} vehicles, {} links, {} hops deep\n", setup.tunnels.size(),
              scenario.layout.fixed_devices(), scenario.mine.vehicles, link_ends / 2, deepest);
+  if (const double moved_m = scenario.layout.moved_m(); moved_m > 0.05)
+    fmt::print("Lengths and junctions were moved to the nearest device, by up to {:.1f} m\n", moved_m);
   fmt::print("{} s, {} events\n", static_cast<double>(scenario.duration) / 1e9, scenario.events.size());
 }
 

@@ -52,6 +52,7 @@ int run_command(int argc, char** argv) {
   add_mines_command(app, exit_code);
   add_hunt_command(app, exit_code);
   add_layout_command(app, exit_code);
+  add_plan_command(app, exit_code);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

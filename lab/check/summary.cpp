@@ -182,9 +182,7 @@ std::string figure_block(const Analysis& analysis) {
          line({"before_accident_p99_us", "group_tight_after_fall_s", "tight_after_heal_s", "issued_share",
                "witnessed_by_end_share"}) +
          line({"not_clear", "exposure_unsaid"}) +
-         fmt::format("figures: violations={} goals_missed={} goals_open={}\n", analysis.violations.total(),
-                     std::ranges::count_if(analysis.goals, &Goal::missed),
-                     std::ranges::count_if(analysis.goals, &Goal::open));
+         fmt::format("figures: violations={}\n", analysis.violations.total());
 }
 
 }  // namespace
@@ -198,11 +196,9 @@ std::string show(double value) {
 std::string summary_of(const Analysis& analysis) {
   std::string text = title_line(analysis.index.setup());
   text += timeline_lines(analysis) + "\n" + figure_lines(analysis.figures);
+  text += fmt::format("  {:<17}{}\n", "200 us", tightness_of(analysis.index, analysis.figures));
   for (const std::string& note : analysis.index.outcome().notes)
     text += fmt::format("  {:<17}{}\n", "note", note);
-  for (const Goal& goal : analysis.goals) {
-    if (goal.missed() || goal.open()) text += goal_line(goal);
-  }
   return text + violation_lines(analysis) + figure_block(analysis);
 }
 

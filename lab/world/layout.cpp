@@ -20,10 +20,6 @@ constexpr double kJustBefore = 1e-4;
 constexpr double kMaxFixedDevices = 500'000;
 constexpr std::size_t kMaxTunnels = 20'000;
 
-bool is_multiple(double metres, double spacing) {
-  return std::abs(metres - std::round(metres / spacing) * spacing) < kRounding;
-}
-
 }  // namespace
 
 std::optional<double> Stretch::distance_to(Place place) const {
@@ -58,19 +54,18 @@ Place Layout::parse_place(std::string_view text) const {
   if (!std::isfinite(metres)) {
     throw BadInput(fmt::format("'{}' is not a place: a number of metres must follow the @", text));
   }
-  if (metres < 0 || metres > tunnel->length_m + kRounding) {
+  if (metres < 0 || metres > std::max(tunnel->length_m, tunnel->given_m) + kRounding) {
     throw BadInput(
-        fmt::format("the place '{}' does not exist: {} runs from 0 to {} m", text, name, tunnel->length_m));
+        fmt::format("the place '{}' does not exist: {} runs from 0 to {} m", text, name, tunnel->given_m));
   }
   return {static_cast<std::uint32_t>(tunnel - tunnels_.begin()), std::min(metres, tunnel->length_m)};
 }
 
-Place Layout::on_grid(std::string_view text) const {
+Place Layout::on_grid(std::string_view text) {
   const Place place = parse_place(text);
-  if (!is_multiple(place.metres, spacing_m_)) {
-    throw BadInput(fmt::format("the junction '{}' is not at a multiple of spacing_m = {}", text, spacing_m_));
-  }
-  return {place.tunnel, std::round(place.metres / spacing_m_) * spacing_m_};
+  const double metres = std::round(place.metres / spacing_m_) * spacing_m_;
+  moved_m_ = std::max(moved_m_, std::abs(metres - place.metres));
+  return {place.tunnel, metres};
 }
 
 std::uint32_t Layout::junction_at(Place place) {
@@ -91,16 +86,15 @@ void Layout::add_tunnel(std::string_view name, std::string_view from, std::strin
   if (std::any_of(tunnels_.begin(), tunnels_.end(), [&](auto& t) { return t.name == name; })) {
     throw BadInput(fmt::format("there is already a tunnel '{}'", name));
   }
-  const double steps = std::round(length_m / spacing_m_);
-  if (!(steps >= 1) || !is_multiple(length_m, spacing_m_)) {
-    throw BadInput(
-        fmt::format("length_m = {} is not a positive multiple of spacing_m = {}", length_m, spacing_m_));
-  }
+  if (!(length_m > 0)) throw BadInput(fmt::format("length_m = {} is not positive", length_m));
+  const double steps = std::max(1.0, std::round(length_m / spacing_m_));
   if (steps + fixed_devices_ > kMaxFixedDevices || tunnels_.size() >= kMaxTunnels) {
     throw BadInput(
         fmt::format("a layout may have {} devices and {} tunnels at most", kMaxFixedDevices, kMaxTunnels));
   }
-  Tunnel tunnel{.name = std::string(name), .from = on_grid(from), .length_m = steps * spacing_m_};
+  Tunnel tunnel{
+      .name = std::string(name), .from = on_grid(from), .length_m = steps * spacing_m_, .given_m = length_m};
+  moved_m_ = std::max(moved_m_, std::abs(tunnel.length_m - length_m));
   if (!to.empty()) tunnel.to = on_grid(to);
   tunnel.first_device = fixed_devices_;
   tunnel.devices = static_cast<DeviceNumber>(steps) - (tunnel.to ? 1 : 0);

@@ -23,7 +23,8 @@ struct Tunnel {
   std::string name;
   Place from;
   std::optional<Place> to;
-  double length_m = 0;
+  double length_m = 0;            ///< On the grid of devices,
+  double given_m = 0;             ///< and as the file has it.
   DeviceNumber first_device = 0;  ///< The one at `spacing_m`.
   DeviceNumber devices = 0;
 };
@@ -57,11 +58,14 @@ class Layout {
   Layout() = default;
   explicit Layout(double spacing_m) : spacing_m_(spacing_m) {}
 
-  /// Appends a row of the layout file; `to` is empty for a dead end. Throws BadInput.
+  /// Appends a row of the layout file; `to` is empty for a dead end. Its length and junctions are moved to
+  /// the nearest device. Throws BadInput.
   void add_tunnel(std::string_view name, std::string_view from, std::string_view to, double length_m);
 
   [[nodiscard]] const std::vector<Tunnel>& tunnels() const { return tunnels_; }
   [[nodiscard]] double spacing_m() const { return spacing_m_; }
+  /// The furthest that a length or a junction was moved.
+  [[nodiscard]] double moved_m() const { return moved_m_; }
   [[nodiscard]] DeviceNumber fixed_devices() const { return fixed_devices_; }
   [[nodiscard]] Place place_of(DeviceNumber fixed_device) const;
   /// Reads `portal` or `tunnel@metres`. Throws BadInput.
@@ -83,9 +87,10 @@ class Layout {
   class Walk;
 
   std::uint32_t junction_at(Place place);
-  [[nodiscard]] Place on_grid(std::string_view text) const;
+  [[nodiscard]] Place on_grid(std::string_view text);
 
   double spacing_m_ = 30;
+  double moved_m_ = 0;
   DeviceNumber fixed_devices_ = 1;
   std::vector<Tunnel> tunnels_;
   std::vector<std::vector<Stop>> stops_;       ///< For each tunnel, in order.

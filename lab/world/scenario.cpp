@@ -166,6 +166,26 @@ std::vector<DeviceNumber> read_gateways(Keys keys, const Layout& layout, bool& m
   return {gateways.begin(), gateways.end()};
 }
 
+void read_sensors(Keys& load, Scenario& scenario) {
+  const toml::node* list = load.find("sensors");
+  if (list == nullptr) return;
+  const char* const form = "write sensors = [{where = \"main@300\", stamps_per_s = 0.1}]";
+  if (!list->is_array()) load.fail("sensors", form);
+  const Layout& layout = scenario.layout;
+  for (const toml::node& item : *list->as_array()) {
+    if (!item.is_table()) load.fail("sensors", form);
+    Keys keys({item.as_table()});
+    const std::vector<Place> where = keys.places("where", layout);
+    double per_s = 0;
+    keys.number("stamps_per_s", per_s, 0, 1e3);
+    keys.refuse_others("in a sensor");
+    if (where.size() != 1) keys.fail("where", "a sensor is at one place");
+    const std::vector<Nearby> near = layout.devices_in(layout.reach(where.front(), layout.spacing_m()));
+    scenario.sensors.emplace_back(std::ranges::min(near, {}, &Nearby::distance_m).device, per_s);
+    scenario.stamps_per_s += per_s;
+  }
+}
+
 void read_small_tables(Keys& top, Scenario& scenario) {
   Keys roster = top.table("roster");
   roster.whole("tolerated_faults", scenario.tolerated_faults, 0, 1);
@@ -181,6 +201,7 @@ void read_small_tables(Keys& top, Scenario& scenario) {
   Keys load = top.table("load");
   load.number("stamps_per_s", scenario.stamps_per_s, 0, 1e6);
   load.number("zipf", scenario.zipf, 0, 10);
+  read_sensors(load, scenario);
   load.refuse_others("in [load]");
 }
 

@@ -253,8 +253,9 @@ struct Scenario {
   std::vector<DeviceNumber> gateways;  ///< By number.
   /// The roster ends with a collector, and each gateway's process serves an archive of its own to mirrors.
   bool mirrored = false;
-  double stamps_per_s = 0;
+  double stamps_per_s = 0;  ///< Of the whole mine, with the sensors'.
   double zipf = 1;
+  std::vector<std::pair<DeviceNumber, double>> sensors;  ///< Devices with rates of their own.
   std::vector<Event> events;  ///< In order of `from`; those at one instant in the file's order.
 
   [[nodiscard]] DeviceNumber devices() const { return layout.fixed_devices() + mine.vehicles; }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/base/error.h"
+#include "lab/world/schedule.h"
 #include "lab/world/test_mines.h"
 
 namespace meshtime::lab {
@@ -89,8 +90,7 @@ TEST(LayoutFile, ErrorsNameTheLineAndTheCause) {
       {"", "layout:1: no row has the columns"},
       {"tunnel,from,to,length_m\n", "no tunnels"},
       {head + "side,later@30,,60\nlater,portal,,60", "layout:3: the place 'later@30' does not exist"},
-      {head + "side,main@45,,60", "layout:3: the junction 'main@45' is not at a multiple"},
-      {head + "side,main@30,,70", "layout:3: length_m = 70 is not a positive multiple"},
+      {head + "side,main@30,,0", "layout:3: length_m = 0 is not positive"},
       {head + "side,main@30,,far", "layout:3: length_m is 'far'"},
       {head + "side,main@30,,1,800", "layout:3:"},
       {head + "side,main@30,,30,000", "layout:3:"},
@@ -98,6 +98,28 @@ TEST(LayoutFile, ErrorsNameTheLineAndTheCause) {
       {head + "side,main@30,,3e12", "at most"},
   };
   for (const auto& [csv, message] : cases) EXPECT_THAT(refusal("", csv), HasSubstr(message)) << csv;
+}
+
+TEST(LayoutFile, SurveyedLengthsAndJunctionsGoToTheNearestDevice) {
+  const Layout layout = parse_layout(
+      "tunnel,from,to,length_m\ndecline,portal,,1797.2\nlevel,decline@641.5,,100\nbay,level@100,,4\n",
+      "layout", 30);
+  EXPECT_EQ(layout.fixed_devices(), 1U + 60 + 3 + 1);
+  EXPECT_EQ(layout.tunnels()[1].from.metres, 630);
+  EXPECT_EQ(layout.tunnels()[2].from.metres, 90);
+  EXPECT_EQ(layout.moved_m(), 26);
+  EXPECT_THROW((void)layout.parse_place("level@101"), BadInput);
+}
+
+TEST(ScenarioFile, SensorsStampAtTheirOwnRatesBesideTheRandomLoad) {
+  const Scenario scenario = parse_scenario(
+      "[load]\nstamps_per_s = 1\nzipf = 0\nsensors = [{where = 'main@100', stamps_per_s = 3}]", kStraight);
+  StampSchedule schedule(scenario);
+  std::array<double, 2> per_s{};
+  while (schedule.next() < 1000 * kSecond) per_s.at(schedule.pop().device == 3 ? 1 : 0) += 1e-3;
+  EXPECT_NEAR(per_s[0], 1, 0.15);
+  EXPECT_NEAR(per_s[1], 3, 0.25);
+  EXPECT_THAT(refusal("[load]\nsensors = [{stamps_per_s = 3}]"), HasSubstr("a sensor is at one place"));
 }
 
 TEST(LayoutFile, ReadsWhatSpreadsheetsSave) {

@@ -61,6 +61,15 @@ StampSchedule::StampSchedule(const Scenario& scenario)
     total += std::pow(static_cast<double>(rank), -scenario.zipf);
     weight_up_to_.push_back(total);
   }
+  if (!scenario.sensors.empty()) {
+    double at_random = per_s_;
+    for (const auto& [device, per_s] : scenario.sensors) at_random -= per_s;
+    for (double& weight : weight_up_to_) weight *= std::max(at_random, 0.0) / total;
+    for (const auto& [device, per_s] : scenario.sensors) {
+      busiest_first_.push_back(device);
+      weight_up_to_.push_back(weight_up_to_.back() + per_s);
+    }
+  }
   draw_gap();
 }
 

@@ -61,6 +61,9 @@ class CommandTest(GatewayTest):
         self.assertIn("dead, as its neighbours still report", findings[1]["what"])
         self.assertEqual(text("--device", self.folder, "mine", "--attention", code=1).count("To do: "), 53)
 
+    def test_weak_spots_are_unknown_without_a_survey(self) -> None:
+        self.assertIn("has no survey", text("--device", self.folder, "mine", "--weak-spots", code=1))
+
     def test_go_or_no_go_for_names_or_a_place(self) -> None:
         mine = ["--device", self.folder, "mine"]
         self.assertRegex(text(*mine, "post-1", "post-2"), r"^GO for 2 devices.* oldest news is \d+ s old")
@@ -130,6 +133,29 @@ class BrowserTest(GatewayTest):
     def check_that_it_fits(self, page: Browser, width: int) -> None:
         self.assertEqual(page.run("return [document.documentElement, ...document.querySelectorAll('section')].filter("
                                   f"(each) => each.scrollWidth > Math.min(each.clientWidth, {width})).length"), 0)
+
+
+class WeakSpotsTest(BrowserTest):
+    shape = ("surveyed",)
+
+    def test_the_command_and_the_page_name_the_same_places(self) -> None:
+        said = text("--device", self.folder, "mine", "--weak-spots")
+        self.assertRegex(said, r"^Weak spots.* predictions\.\n +1\. A fall between .*all 90 devices would go into")
+        rows = ask("--device", self.folder, "mine", "--weak-spots")["weak_spots"]
+        self.assertEqual({each["kind"] for each in rows}, {"fall", "gateway", "thin"})
+        self.assertEqual([len(each["lose_archive"]) for each in rows if each["kind"] == "gateway"], [90])
+        page = self.open(1280)
+        page.wait_for("#weak-spots", r"1\. A fall between post-\d+ \(<b>decline")
+        for each in rows:
+            self.assertIn(f"{each['title']}: {each['what']}. To do: {each['remedy']}.", page.text("#weak-spots"))
+        violet = """const {data} = map.pen.getImageData(0, 0, map.canvas.width, map.canvas.height);
+        return data.filter((red, i) => i % 4 === 0 && red === 109 && data[i + 2] === 217).length"""
+        self.assertGreater(page.run(violet), 500)
+        page.click("#weak-spots button")
+        self.assertEqual(page.run("return map.chosenSpot.lose_quorum.length"), 90)
+        self.photograph(page, "chosen")
+        self.check_that_it_fits(page, 1280)
+        self.assertEqual(page.errors(), [])
 
 
 class PageTest(BrowserTest):

@@ -98,6 +98,7 @@ class Gateway {
 int main(int count, char** words) {  // NOLINT(bugprone-exception-escape): that fails the test, as it should.
   using namespace meshtime;
   if (count == 2) Gateway(words[1], troubled_line()).serve();
+  if (count == 3 && std::string_view(words[2]) == "surveyed") Gateway(words[1], surveyed_tunnel()).serve();
   if (count > 2)
     Gateway(words[1], troubled_levels(static_cast<DeviceId>(std::stoul(words[2])), count == 3)).serve();
   return 2;

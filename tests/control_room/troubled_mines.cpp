@@ -45,9 +45,15 @@ class Digger {
 
   Health& health(DeviceId device) { return report.devices.at(device).health; }
 
-  TroubledMine finish() {
-    const RosterPtr roster = open_roster(build_roster(test_key(~0U), {}, entries, ed25519(), {},
-                                                      roster_format::kFirstVersion, {}, {}, sites_));
+  TroubledMine finish(bool surveyed = false) {
+    RosterPtr roster = open_roster(build_roster(test_key(~0U), {}, entries, ed25519(), {},
+                                                roster_format::kFirstVersion, {}, {}, sites_));
+    if (surveyed) {
+      std::map<DeviceId, std::set<DeviceId>> links;
+      for (const HeardDevice& heard : report.devices)
+        links[heard.device] = {heard.neighbours.begin(), heard.neighbours.end()};
+      roster = RosterAuthority(test_key(~0U), {}).survey(*roster, links);
+    }
     for (HeardDevice& heard : report.devices) {
       heard.health.roster_version = roster->version();
       heard.health.roster_head = head_tag(*roster);
@@ -136,6 +142,14 @@ TroubledMine troubled_line() {
     if (device / 100 == 30) mine.health(device).half_width = 480 * kMicrosecond;
   }
   return mine.finish();
+}
+
+TroubledMine surveyed_tunnel() {
+  Digger mine;
+  std::optional<DeviceId> last;
+  for (DeviceId device = 0; device < 90; ++device)
+    last = mine.add(last, Part::main, fmt::format("<b>decline, {} m", device * 30), {});
+  return mine.finish(true);
 }
 
 TroubledMine troubled_levels(DeviceId devices, bool with_coordinates) {

@@ -15,5 +15,7 @@ TroubledMine troubled_line();
 /// Levels of 400, off one ramp. One fall has silenced the end of a drive on level 5, and beyond another, on
 /// level 12, gateways still work and the devices keep a time of their own.
 TroubledMine troubled_levels(DeviceId devices, bool with_coordinates);
+/// A sound tunnel of 90 devices, with one gateway and a survey.
+TroubledMine surveyed_tunnel();
 
 }  // namespace meshtime

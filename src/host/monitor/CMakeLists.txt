@@ -1,3 +1,5 @@
-meshtime_library(monitor mt_ipc mt_net mt_provision mt_record mt_roster mt_web nlohmann_json::nlohmann_json)
-meshtime_embed(mt_monitor kMineBody mine_body.html)
-meshtime_embed(mt_monitor kMineScript mine_layout.js mine_map.js mine_alarms.js mine.js)
+meshtime_library(monitor mt_ipc mt_net mt_planning mt_provision mt_record mt_roster mt_web nlohmann_json::nlohmann_json)
+meshtime_embed(mt_monitor kMineBody weak_spots_style.html mine_body.html)
+meshtime_embed(mt_monitor kMineScript mine_layout.js mine_map.js mine_alarms.js mine_weak_spots.js mine.js)
+meshtime_embed(mt_monitor kPlanBody weak_spots_style.html plan_body.html)
+meshtime_embed(mt_monitor kPlanScript mine_layout.js mine_map.js mine_weak_spots.js plan.js)

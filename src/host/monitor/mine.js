@@ -331,6 +331,7 @@ function showMine() {
 }
 
 showMine();
+followWeakSpots(map);
 byId('seen', HTMLButtonElement).onclick = () => {
   // Only those that could be read have been seen.
   const shown = [...shownSince].filter(([, at]) => performance.now() - at >= READING_MS).map(([id]) => id);

@@ -12,6 +12,7 @@ const LOOKS = {
 };
 const GROUP_COLOURS = ['#2563eb', '#7c3aed', '#0891b2', '#8c510a'];
 const ALARM_RED = '#c22b2b';
+const WEAK_VIOLET = '#6d28d9';
 const MARGIN_PX = 28;
 const ROW_PX = 120;
 const PRINTED_SIZE = [960, 460];
@@ -49,7 +50,8 @@ function looksOf(devices) {
 
 class MineMap {
   /** @param {(device: DeviceRow) => string} describe */
-  constructor(describe) {
+  constructor(describe, sortByLook = looksOf) {
+    this.sortByLook = sortByLook;
     this.describe = describe;
     this.canvas = byId('map', HTMLCanvasElement);
     this.pen = /** @type {CanvasRenderingContext2D} */ (this.canvas.getContext('2d'));
@@ -78,6 +80,10 @@ class MineMap {
     this.alarms = [];
     /** @type {DeviceRow[]} */
     this.found = [];
+    /** @type {[number, WeakSpot][]} With their ranks. */
+    this.weakSpots = [];
+    /** @type {?WeakSpot} The one whose harm is shown. */
+    this.chosenSpot = null;
     this.picked = -1;
     /** @type {DOMRect[]} */
     this.labels = [];
@@ -101,7 +107,7 @@ class MineMap {
     canvas.onpointermove = (event) => event.buttons && this.move(-event.movementX, -event.movementY, 1);
     canvas.onclick = ({offsetX, offsetY}) => {
       let least = 24;
-      this.picked = -1;
+      [this.picked, this.chosenSpot] = [-1, null];
       this.spots.forEach((spot, device) => {
         const apart = spot ? Math.hypot(spot[0] - offsetX, spot[1] - offsetY) : Infinity;
         if (apart < least) [least, this.picked] = [apart, device];
@@ -146,6 +152,13 @@ class MineMap {
     this.canvas.scrollIntoView({block: 'center'});
   }
 
+  /** @param {WeakSpot} spot */
+  showHarm(spot) {
+    this.chosenSpot = spot;
+    this.reset(this.turn);
+    this.canvas.scrollIntoView({block: 'center'});
+  }
+
   /** @param {Mine} mine */
   show(mine) {
     this.mine = mine;
@@ -155,10 +168,9 @@ class MineMap {
     byId('turn', HTMLButtonElement).hidden = this.view.value === 'links';
     this.lists = neighbourLists(mine.devices);
     this.layout = layOut(mine, this.lists, this.view.value, this.turn);
-    this.looks = looksOf(mine.devices);
+    this.looks = this.sortByLook(mine.devices);
     byId('map-note', HTMLElement).textContent =
-        `${surveyed ? '' : 'The roster has no coordinates, so this is drawn from the links. '}${
-            this.layout.note}`;
+        `${surveyed ? '' : 'There are no coordinates, so this is drawn from the links. '}${this.layout.note}`;
     const key = byId('map-key', HTMLElement);
     key.replaceChildren();
     for (const [{words, colour}, members] of this.looks) {
@@ -167,6 +179,7 @@ class MineMap {
       item.append(`${words}: ${show(members.length)}`);
     }
     add(key, 'span', '□ gateway');
+    add(key, 'span', '❶ weak spot').style.color = WEAK_VIOLET;
     if (mine.falls.length) add(key, 'span', `▲ broken links, as from a fall: ${mine.falls.length}`, 'warn');
   }
 
@@ -217,9 +230,11 @@ class MineMap {
     for (const [{colour, size}, members] of this.looks) this.drawDots(members, dot * size + size - 1, colour);
     this.drawGateways(visible, 1.3 * dot + 0.8);
     if (this.found.length <= 10 * MOST_NAMED) this.drawRings(this.found, dot + 3, '#2563eb', 1.5);
+    const badges = this.drawWeakSpots(dot);
     const signs = this.drawFalls(mine);
     this.drawAlarms();
     for (const [spot, place] of signs) this.label(spot, place, '#8a5a00', 14);
+    this.labels.push(...badges);  // Only now, as no prediction may displace the name of an alarm or a fall.
     const picked = mine.devices.filter((each) => each.device === this.picked);
     this.drawRings(picked, dot + 6, '#111827', 2);
     for (const named of [picked, this.found, visible.filter((each) => each.role === 'gateway'), visible]) {
@@ -309,6 +324,35 @@ class MineMap {
       signs.push([[x, y], first?.place || `near ${first?.name}`]);
     }
     return signs;
+  }
+
+  /**
+   * Numbers them, and rings the devices that the chosen one would harm. Returns where the numbers are.
+   * @param {number} dot
+   */
+  drawWeakSpots(dot) {
+    const {pen, chosenSpot: chosen} = this;
+    if (chosen) {
+      const harmed = new Set([...chosen.lose_quorum, ...chosen.lose_tightness, ...chosen.lose_archive]);
+      this.drawRings([...harmed].map((device) => ({device})), dot + 1.5, WEAK_VIOLET, 1);
+    }
+    /** @type {DOMRect[]} */
+    const badges = [];
+    for (const [rank, each] of this.weakSpots) {
+      const ends = /** @type {Point[]} */ (each.ends.map((device) => this.seen(device)).filter(Boolean));
+      if (!ends.length || (chosen && chosen.title !== each.title)) continue;
+      // It hangs below its stretch, so as to hide no device, and below any other that is there.
+      const x = (ends[0][0] + ends[ends.length - 1][0]) / 2;
+      let y = (ends[0][1] + ends[ends.length - 1][1]) / 2 + 20;
+      while (badges.some((box) => Math.hypot(box.x + 9 - x, box.y + 9 - y) < 18)) y += 6;
+      badges.push(new DOMRect(x - 9, y - 9, 18, 18));
+      [pen.strokeStyle, pen.fillStyle, pen.lineWidth] = [WEAK_VIOLET, WEAK_VIOLET, 1];
+      for (const end of ends) pen.stroke(new Path2D(`M ${end[0]} ${end[1] + dot} L ${x} ${y}`));
+      pen.fill(new Path2D(`M ${x - 9} ${y} a 9 9 0 0 0 18 0 a 9 9 0 0 0 -18 0`));
+      pen.fillStyle = '#fff';
+      pen.fillText(String(rank), x - pen.measureText(String(rank)).width / 2, y + 4);
+    }
+    return badges;
   }
 
   drawAlarms() {

@@ -102,6 +102,13 @@ std::string checked_text(const char* what, std::string_view text, std::size_t mo
   return letters;
 }
 
+std::string csv_text(std::string_view text) {
+  if (text.empty()) return {};
+  std::string cell = std::string_view("=+-@\t\r").find(text[0]) == std::string_view::npos ? "\"" : "\"'";
+  for (const char next : text) cell.append(next == '"' ? 2 : 1, next);
+  return cell + '"';
+}
+
 bool is_utf8(std::string_view text) {
   const std::unique_ptr<void, int (*)(iconv_t)> converter(iconv_open("UTF-8", "UTF-8"), iconv_close);
   std::string copy(text);

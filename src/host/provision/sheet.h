@@ -21,6 +21,8 @@ std::string on_line(std::size_t line, std::string_view message);
 std::string_view trimmed(std::string_view cell);
 /// Lower case, without spaces, hyphens and underscores.
 std::string as_keyword(std::string_view text);
+/// A cell, quoted, and never taken for a formula by a spreadsheet.
+std::string csv_text(std::string_view text);
 bool is_utf8(std::string_view text);
 /// Throws BadInput unless it is one line of UTF-8, of at most so many bytes.
 std::string checked_text(const char* what, std::string_view text, std::size_t most);

@@ -1,18 +1,11 @@
 // The timeline as CSV. docs/formats-inquiry.md gives the columns.
 #include <fmt/format.h>
 
+#include "host/provision/sheet.h"
 #include "inquiry/timeline/timeline.h"
 
 namespace meshtime::inquiry {
 namespace {
-
-/// Quoted, and never taken for a formula by a spreadsheet.
-std::string csv_text(std::string_view text) {
-  if (text.empty()) return {};
-  std::string cell = std::string_view("=+-@\t\r").find(text[0]) == std::string_view::npos ? "\"" : "\"'";
-  for (const char next : text) cell.append(next == '"' ? 2 : 1, next);
-  return cell + '"';
-}
 
 template <class T>
 std::string edge(const std::optional<Interval<T>>& interval, bool latest) {

@@ -1,0 +1,180 @@
+// Reads survey points and sensors as people and spreadsheets save them.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "device/roster/signed_roster.h"
+#include "host/provision/sheet.h"
+#include "host/provision/zones.h"
+#include "lab/plan/drawing.h"
+
+namespace meshtime::planning {
+namespace {
+
+constexpr double kMostStampsPerSecond = 1'000;
+
+std::string column_called(std::string_view title) {
+  static const std::map<std::string, std::string> kOtherNames{
+      {"easting", "x"}, {"northing", "y"}, {"elevation", "z"}, {"rl", "z"}, {"sensor", "name"}};
+  const std::string word = as_keyword(title);
+  return kOtherNames.contains(word) ? kOtherNames.at(word) : word;
+}
+
+class Table {
+ public:
+  /// The header is the first row with all the `needed` columns.
+  Table(std::string_view text, const std::vector<std::string_view>& needed) {
+    if (!is_utf8(text) || text.find('\0') != std::string_view::npos)
+      throw BadInput("it is not UTF-8 text: save it as \"CSV UTF-8\"");
+    if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+    const auto is_header = [&](const SheetRow& row) {
+      return std::ranges::all_of(needed, [&](std::string_view name) {
+        return std::ranges::count(row.cells, as_keyword(name), column_called) > 0;
+      });
+    };
+    std::string problem = fmt::format("no row has the columns {}", fmt::join(needed, ", "));
+    for (const char separator : {',', ';', '\t', '|'}) {
+      try {
+        rows_ = read_sheet(text, separator);
+      } catch (const BadInput& error) {
+        if (separator == ',') problem = error.what();
+        continue;
+      }
+      const auto header = std::ranges::find_if(rows_, is_header);
+      if (header == rows_.end()) continue;
+      header_ = *header;
+      rows_.erase(rows_.begin(), header + 1);
+      std::erase_if(rows_, [&](const SheetRow& row) { return row.cells == header_.cells; });
+      if (rows_.empty()) throw BadInput("there is no row below the header");
+      for (std::size_t at = 0; at < header_.cells.size(); ++at)
+        columns_.emplace(column_called(header_.cells[at]), at);
+      decimal_commas_ = std::ranges::any_of(rows_, [&](const SheetRow& row) {
+        return std::ranges::any_of(std::array{"x", "y", "z"},
+                                   [&](auto* axis) { return has_decimal_comma(cell(row, axis)); });
+      });
+      return;
+    }
+    throw BadInput(problem);
+  }
+
+  [[nodiscard]] bool has(const std::string& column) const { return columns_.contains(column); }
+
+  [[nodiscard]] std::string_view cell(const SheetRow& row, const std::string& column) const {
+    if (columns_.count(column) > 1) throw BadInput(fmt::format("two columns are called {}", column));
+    const auto found = columns_.find(column);
+    return found != columns_.end() && found->second < row.cells.size()
+               ? std::string_view(row.cells[found->second])
+               : "";
+  }
+
+  /// `z` stands in where the table has no such column.
+  [[nodiscard]] Point point(const SheetRow& row, double unit_m, double z_m) const {
+    const auto read =
+        parse_position({cell(row, "x"), cell(row, "y"), has("z") ? cell(row, "z") : "0"}, decimal_commas_);
+    if (!read) throw BadInput("the row has no coordinates");
+    const auto metres = [&](std::size_t axis) { return static_cast<double>(read->at(axis)) / 1000 * unit_m; };
+    return {metres(0), metres(1), has("z") ? metres(2) : z_m};
+  }
+
+  void for_each_row(const auto& take) const {
+    for (const SheetRow& row : rows_) {
+      try {
+        if (row.cells.size() > header_.width)
+          throw BadInput("the row has more cells than the header: look for a comma too many");
+        if (std::ranges::any_of(row.cells, [](const std::string& cell) {
+              return std::ranges::count(cell, '\n') > 0 && cell.find_first_of(",;\t|") != std::string::npos;
+            }))
+          throw BadInput("a quotation mark on an earlier line swallows the rows down to here");
+        take(row);
+      } catch (const BadInput& error) {
+        throw BadInput(on_line(row.line, error.what()));
+      }
+    }
+  }
+
+ private:
+  SheetRow header_;
+  std::vector<SheetRow> rows_;
+  std::multimap<std::string, std::size_t> columns_;
+  bool decimal_commas_ = false;
+};
+
+double parse_rate(std::string_view cell) {
+  std::string number(cell);
+  if (has_decimal_comma(cell) || cell.starts_with("0,")) std::ranges::replace(number, ',', '.');
+  const double rate = parse_number<double>(number).value_or(NAN);
+  if (!(rate >= 0 && rate <= kMostStampsPerSecond)) {
+    throw BadInput(fmt::format("stamps_per_s is '{}', which is not a plain number from 0 to {}, such as 0.1",
+                               cell, kMostStampsPerSecond));
+  }
+  return rate;
+}
+
+/// `tunnel@metres`, along the one line of that name.
+Point point_at(std::string_view place, const Drawing& drawing) {
+  const std::size_t at = place.rfind('@');
+  const auto metres =
+      at == std::string_view::npos ? std::nullopt : parse_number<double>(trimmed(place.substr(at + 1)));
+  if (!metres) throw BadInput(fmt::format("'{}' is not a place: write tunnel@metres", place));
+  const std::string_view name = trimmed(place.substr(0, at));
+  if (const auto lines = std::ranges::count(drawing.lines, name, &CentreLine::name); lines != 1)
+    throw BadInput(fmt::format("{} lines are called '{}', so '{}' is not one place: give x, y and z", lines,
+                               name, place));
+  const Path path(std::ranges::find(drawing.lines, name, &CentreLine::name)->points);
+  if (!(*metres >= 0 && *metres <= path.length_m() + 1))
+    throw BadInput(fmt::format("the place '{}' does not exist: {} runs from 0 to {:.1f} m", place, name,
+                               path.length_m()));
+  return path.at(*metres);
+}
+
+}  // namespace
+
+Drawing read_survey_points(std::string_view text, double unit_m) {
+  const Table table(text, {"tunnel", "x", "y"});
+  Drawing drawing{.unit_m = unit_m};
+  std::map<std::string, std::size_t> numbers;
+  table.for_each_row([&](const SheetRow& row) {
+    const std::string name(table.cell(row, "tunnel"));
+    if (name.empty()) throw BadInput("the row names no tunnel");
+    const auto [number, is_new] = numbers.emplace(name, drawing.lines.size());
+    if (is_new) drawing.lines.push_back({name});
+    drawing.lines[number->second].points.push_back(table.point(row, unit_m, 0));
+  });
+  for (const CentreLine& line : drawing.lines) {
+    if (line.points.size() < 2)
+      throw BadInput(fmt::format("the tunnel '{}' has only one point", printable(line.name)));
+  }
+  return drawing;
+}
+
+std::vector<Sensor> read_sensors(std::string_view text, const Drawing& drawing) {
+  const Table table(text, {"name", "stamps_per_s"});
+  const bool needs_z = !table.has("z") && !is_flat(drawing);
+  std::vector<Sensor> sensors;
+  std::set<std::string> names;
+  table.for_each_row([&](const SheetRow& row) {
+    Sensor sensor{checked_text("name", table.cell(row, "name"), kMaxPlaceBytes),
+                  {},
+                  parse_rate(table.cell(row, "stampspers"))};
+    if (sensor.name.empty()) throw BadInput("the row names no sensor");
+    if (!names.insert(sensor.name).second)
+      throw BadInput(fmt::format("there is already a sensor '{}'", sensor.name));
+    if (!table.cell(row, "x").empty() || !table.cell(row, "y").empty()) {
+      if (needs_z) throw BadInput("the mine has several levels, so a sensor needs a z too");
+      sensor.position = table.point(row, drawing.unit_m, drawing.lines.at(0).points.at(0)[2]);
+    } else if (!table.cell(row, "place").empty()) {
+      sensor.position = point_at(table.cell(row, "place"), drawing);
+    } else {
+      throw BadInput("the row needs x, y and z, or a place such as decline@300");
+    }
+    sensors.push_back(std::move(sensor));
+  });
+  return sensors;
+}
+
+}  // namespace meshtime::planning
