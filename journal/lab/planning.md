@@ -48,7 +48,7 @@ The first guess was that a device's share of the shortest ways is its load. That
 | simulate each | 44 s for each, in a small mine |
 | **sweep inward, and cut the links between those passed and the next device's neighbours** | kept only if nothing within two hops bypasses it, so it is one tunnel |
 
-Each cut is then judged by a flood, or by the widths again if there is a way round. Against cutting the tunnels themselves, in 67 layouts, every listed fall that seals devices in was real and the worst was found, to within a hop's devices. Over 2,000 devices it tries one cut in each hop.
+Each cut is then judged by a flood, or by the widths again if there is a way round. Against cutting the tunnels themselves, in 67 layouts, every listed fall that seals devices in was real and the worst was found, to within a hop's devices. Over 2,000 devices it tries one cut in each hop. One fall with a way round was simulated, in a ring of 190 devices: up to 65 were predicted to pass 200 µs, and 56 did so at their p90.
 
 A plan has no voters yet, so each device has an even share of a seat. At first a side with 20.7 of them counted as short of 21, and a stretch of 60 m outranked the real weak spot of `decline-fall.toml`. Shares are now rounded. The real draw of that scenario does leave both stretches with no quorum.
 
