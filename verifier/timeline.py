@@ -102,6 +102,7 @@ class Timeline:
                                 gap if basis in ("links", "trails") else None)
             if version > 5:
                 cells["time_ns"] = placed and sum(placed) // 2
+            if version > 6:
                 cells["hindsight"] = event.hindsight and f"{event.hindsight.name:032x}"
                 cells |= _edges("hindsight_earliest_ns", "hindsight_latest_ns",
                                 event.hindsight and event.hindsight.bounds)

@@ -125,6 +125,8 @@ constexpr std::array kReleases{
     Release{Edition::of_0_5, 4, "6327ff60e1449b83f6224b7f5584908c7745af9088e3a7c69aa96a7a719bc26d",
             "ed0b1ce9b3985695c17c6033f163575646ccfffaf2faf7805a77a416317f308b"},
     Release{Edition::of_0_6, 5, "1289d2f42c1e17b919b7b24cd5a81465090b507e6e1b14d3d2efa1946b5ce161",
+            "f296abf12262818b206fa5437bc31b3c58b3492154f2a0f5d5422f7518a57669"},
+    Release{Edition::before_hindsight, 6, "822c02b43c74d0f401b36de12a6a75daaa04e9d7b33981c00ede1eaf0e8ccc8d",
             "f296abf12262818b206fa5437bc31b3c58b3492154f2a0f5d5422f7518a57669"}};
 
 /// A long audit is sorted only in batches.
@@ -181,9 +183,9 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads, Edition ed
                          .ended_keys_vouch = edition == Edition::of_0_5};
   Events events = select_events(excerpt, query);
   PairBook pairs(excerpt, nullptr,
-                 edition == Edition::of_0_5    ? Believed::every_link
-                 : edition == Edition::current ? Believed::surveyed_links
-                                               : Believed::possible_links);
+                 edition == Edition::of_0_5   ? Believed::every_link
+                 : edition == Edition::of_0_6 ? Believed::possible_links
+                                              : Believed::surveyed_links);
   const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs, edition);
   const std::string name = "an excerpt, whose SHA-256 is " + to_hex(digest_file(excerpt.path()));
   const Heading heading = heading_of(excerpt, name, query, events, made.verdict);

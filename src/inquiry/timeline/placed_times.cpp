@@ -113,7 +113,7 @@ Nanos reach(Nanos from, Span span) { return std::max(from - span.earliest, span.
 }  // namespace
 
 void place_times(std::span<TimelineRow> rows, Edition edition) {
-  if (edition != Edition::current) {
+  if (edition == Edition::of_0_5 || edition == Edition::of_0_6) {
     for (TimelineRow& row : rows) {
       if (const auto shown = shown_time(row.event.timing))
         row.time = {shown->bounds.middle(), shown->bounds.half_width(), shown->utc};

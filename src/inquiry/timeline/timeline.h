@@ -8,7 +8,7 @@
 namespace meshtime::inquiry {
 
 /// Of the data in a page, and so of a bundle.
-inline constexpr int kPageVersion = 6;
+inline constexpr int kPageVersion = 7;
 
 /// Rows `first` to `last`, counted from 0, less any that are in doubt.
 struct RowRun {
@@ -48,8 +48,8 @@ struct TimelineRow {
 };
 
 /// A bundle of 0.5 is checked by that release's rules, in which gaps and orders rested on trails. Up to 0.6,
-/// a row's time was the middle of its `shown_time`.
-enum class Edition { current, of_0_5, of_0_6 };
+/// a row's time was the middle of its `shown_time`. Pages of version 6 lack only hindsight time.
+enum class Edition { current, of_0_5, of_0_6, before_hindsight };
 
 /// Lists events in their likeliest order, with those that have no mine-wide or true time last. A place in the
 /// list proves nothing: only the fields of its row do.

@@ -102,11 +102,12 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone, Edit
   if (edition == Edition::of_0_5) return cells;
   cells.emplace_back("with_trails_least_ns", edge(row.with_trails, false));
   cells.emplace_back("with_trails_most_ns", edge(row.with_trails, true));
+  if (edition == Edition::of_0_6) return cells;
+  cells.emplace_back("time_ns", time ? std::to_string(time->at) : "");
   if (edition != Edition::current) return cells;
   const std::optional<Hindsight>& hindsight = event.timing.hindsight;
   const auto bounds = hindsight ? std::optional(hindsight->bounds) : std::nullopt;
-  cells.insert(cells.end(), {{"time_ns", time ? std::to_string(time->at) : ""},
-                             {"hindsight", hindsight ? to_hex(hindsight->name) : ""},
+  cells.insert(cells.end(), {{"hindsight", hindsight ? to_hex(hindsight->name) : ""},
                              {"hindsight_earliest_ns", edge(bounds, false)},
                              {"hindsight_latest_ns", edge(bounds, true)}});
   return cells;
