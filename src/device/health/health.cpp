@@ -4,6 +4,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::uint64_t kKiB = 1024;
+constexpr Nanos kMinute = 60 * kSecond;
 constexpr unsigned kAnchored = 4;
 constexpr unsigned kTooThin = 8;
 constexpr unsigned kDiskFailing = 16;
@@ -55,6 +56,22 @@ std::vector<DeviceId> read_devices(Reader& in, std::size_t most) {
   return devices;
 }
 
+Bytes encode_forecasts(const Health& health) {
+  const auto minutes = [](Nanos span) { return static_cast<std::uint64_t>(span / kMinute); };
+  return {
+      health.room_lasts ? static_cast<std::uint8_t>(squeeze(minutes(*health.room_lasts) + 1) - 1) : kAbsent,
+      health.drains_in ? squeeze(minutes(*health.drains_in + kMinute - 1)) : kAbsent};
+}
+
+void take_forecasts(ByteView later, Health& health) {
+  const auto span_at = [&](std::size_t at) -> std::optional<Nanos> {
+    if (at >= later.size() || later[at] == kAbsent) return std::nullopt;
+    return static_cast<Nanos>(std::min<std::uint64_t>(expand(later[at]), INT32_MAX / 60)) * kMinute;
+  };
+  health.room_lasts = span_at(0);
+  health.drains_in = span_at(1);
+}
+
 }  // namespace
 
 std::optional<EraId> era_of(const Health& health, const Roster& roster) {
@@ -98,18 +115,22 @@ void write_health(Writer& out, const Health& health) {
   out.varint(health.roster_version);
   out.word(health.roster_head);
   const bool behind = health.backlog_age >= kSecond || health.unrefillable > 0 || health.exposed_for > 0;
+  const bool forecasts = health.room_lasts || health.drains_in;
   out.varint((health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
              (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0) |
              (health.overdue_copies ? kOverdueCopies : 0) | (health.hears_fork ? kHearsFork : 0) |
-             (health.twins.empty() ? 0 : kHearsTwins) | (health.overloaded ? kOverloaded : 0));
+             (health.twins.empty() ? 0 : kHearsTwins) | (health.overloaded ? kOverloaded : 0) |
+             (forecasts ? kHasLater : 0));
   if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
   if (!health.accuses.empty()) write_devices(out, health.accuses, kMaxAccusedInHealth);
   if (!health.lost.empty()) write_devices(out, health.lost, kMaxLostInHealth);
   if (!health.twins.empty()) write_devices(out, health.twins, kMaxTwinsInHealth);
-  if (!behind) return;
-  out.natural(health.backlog_age / kSecond);
-  out.byte(squeeze(health.unrefillable));
-  out.natural((health.exposed_for + kSecond - 1) / kSecond);
+  if (behind) {
+    out.natural(health.backlog_age / kSecond);
+    out.byte(squeeze(health.unrefillable));
+    out.natural((health.exposed_for + kSecond - 1) / kSecond);
+  }
+  if (forecasts) out.sized(encode_forecasts(health));
 }
 
 Health read_health(Reader& in) {
@@ -157,7 +178,7 @@ Health read_health(Reader& in) {
     health.unrefillable = expand(in.byte());
     health.exposed_for = in.natural(INT32_MAX) * kSecond;
   }
-  if ((more & kHasLater) != 0) in.sized();
+  if ((more & kHasLater) != 0) take_forecasts(in.sized(), health);
   return health;
 }
 

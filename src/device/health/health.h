@@ -35,6 +35,10 @@ struct Battery {
   friend bool operator==(const Battery&, const Battery&) = default;
 };
 
+/// What a refuge is built for.
+inline constexpr Nanos kLongestCut = kSecond * 96 * 3600;
+inline constexpr Nanos kDrainIsNewsAfter = 1800 * kSecond;
+
 /// Sizes are rounded up by at most an eighth on their way.
 struct Health {
   Status status = Status::unsynchronized;
@@ -70,6 +74,9 @@ struct Health {
   Nanos exposed_for = 0;  ///< The age of its oldest exposed stamp, rounded up to seconds; 0 if it has none.
   std::optional<DeviceId> via;  ///< Its first relay towards the gateway.
   Battery battery;
+  std::optional<Nanos>
+      room_lasts;  ///< See `LogReport`. Only if that is under `kLongestCut`, and rounded down.
+  std::optional<Nanos> drains_in;  ///< The same, once the backlog has been long for `kDrainIsNewsAfter`.
 
   friend bool operator==(const Health&, const Health&) = default;
 };

@@ -60,6 +60,11 @@ struct Log::Parts {
     health.roster_version = context.roster().version();
     health.overloaded = books.issuer.is_refusing();
     health.archive_failing = desk.is_failing();
+    // These cost air, so they go only where they matter.
+    if (const auto lasts = books.store.room().lasts();
+        lasts && *lasts < kLongestCut && context.now.ns >= StoreRoom::kRateSpan)
+      health.room_lasts = lasts;
+    if (books.near.backlog().is_old()) health.drains_in = books.near.backlog().drains_in();
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
     memory.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),
@@ -313,12 +318,12 @@ LogReport Log::report(Uptime now) const {
   const Ledger::Exposure exposure = parts.books.ledger.exposure(now);
   LogReport report{
       .entries = parts.books.issuer.entries(),
-      .copy_bytes = parts.books.store.copy_bytes(),
+      .copy_bytes = parts.books.store.room().copy_bytes(),
       .restored = parts.books.restorer.restored(),
       .head_confirmed = head_confirmed(),
       .restoring = parts.books.restorer.busy() || (!head_confirmed() && now.ns < HolderWatch::kLongestWait),
       .disk_error = std::string(trouble.empty() ? parts.books.store.read_trouble() : trouble),
-      .own_bytes = parts.books.store.own_bytes(),
+      .own_bytes = parts.books.store.room().own_bytes(),
       .short_of_far_copy = parts.books.sender.owed_afar(),
       .issued_short = parts.books.issuer.issued_short(),
       .in_doubt = parts.books.issuer.in_doubt(),
@@ -329,7 +334,9 @@ LogReport Log::report(Uptime now) const {
       .repaired = parts.books.store.repaired(),
       .overdue_copies = parts.books.ledger.overdue_copies(),
       .exposed = exposure.entries,
-      .exposed_for = exposure.oldest};
+      .exposed_for = exposure.oldest,
+      .room_lasts = parts.books.store.room().lasts(),
+      .drains_in = parts.books.near.backlog().drains_in()};
   for (const auto& [log, state] : parts.books.store.logs()) {
     // No neighbour can give a journal back, and a warning that never ends would hide the next.
     if (log.stream == Stream::stamps || now < state.fresh_damage_until)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,9 @@ struct LogReport {
   std::uint64_t overdue_copies = 0;  ///< Own entries that have been short of copies for two minutes.
   std::uint64_t exposed = 0;         ///< Own entries of stamps that are not known to be beyond a fall,
   Nanos exposed_for = 0;             ///< and the age of the oldest.
+  /// If it were cut off, how soon it would begin to refuse stamps or copies, at the last hour's rates.
+  std::optional<Nanos> room_lasts;
+  std::optional<Nanos> drains_in;  ///< A long backlog of its own, if that shrinks.
 };
 
 }  // namespace meshtime

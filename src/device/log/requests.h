@@ -69,18 +69,26 @@ struct StampResult {
   bool urgent = false;
 };
 
-/// How much of its disk a device lends to its neighbours. Past these it declines their copies. One
-/// issuer's share holds ten stamps a second for 96 hours, and leaves the others room if it lies.
+/// How much of its disk a device lends to its neighbours. Past these it declines their copies. One issuer's
+/// share leaves the others room if it lies.
 struct CopyLimits {
   std::uint64_t bytes_per_issuer = std::uint64_t{1280} << 20U;
   std::uint64_t bytes = std::uint64_t{2} << 30U;
   /// Near this size, the device's own archived entries are erased. Others never are.
   std::uint64_t own_bytes = std::uint64_t{256} << 20U;
-
   /// Near these, archived copies are erased. The rest is kept for an outage, in which nothing can be.
+  std::uint64_t calm_bytes_per_issuer = std::uint64_t{256} << 20U;
+  std::uint64_t calm_bytes = std::uint64_t{1} << 30U;
+
   [[nodiscard]] CopyLimits in_calm() const {
-    return {std::min(bytes_per_issuer, std::uint64_t{256} << 20U), std::min(bytes, std::uint64_t{1} << 30U),
-            own_bytes};
+    return {std::min(bytes_per_issuer, calm_bytes_per_issuer), std::min(bytes, calm_bytes), own_bytes};
+  }
+  /// A larger disk lends half of itself, up to four times the above. Ten stamps a second for 96 hours take
+  /// 2.5 GiB if each has an entry to itself, as on mains.
+  [[nodiscard]] CopyLimits on_a_disk_of(std::uint64_t size) const {
+    const std::uint64_t eighths =
+        std::clamp<std::uint64_t>(4 * size / std::max<std::uint64_t>(bytes, 1), 8, 32);
+    return {bytes_per_issuer * eighths / 8, bytes * eighths / 8, own_bytes};
   }
 };
 

@@ -22,6 +22,7 @@ enum class Table : std::uint8_t {
   owner = 'O',        ///< One row: the device whose disk this is, as a `u32`.
   erased_keys = 'Q',  ///< Only version 0.4 wrote these.
   retries = 'R',
+  scrubbed = 'S',         ///< One row: the place that a long check of the disk has got to.
   unsigned_trails = 'U',  ///< One row. See device/log/stamps/waiting_trails.h.
 };
 

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <system_error>
+#include <utility>
 
 #include "common/base/error.h"
 #include "host/os/folder.h"
@@ -38,10 +39,10 @@ Descriptor connect_to(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Connection::Connection(const std::filesystem::path& folder) : channel_(connect_to(folder)) {}
+Connection::Connection(const std::filesystem::path& folder) : folder_(folder), channel_(connect_to(folder)) {}
 
-std::uint64_t Connection::send(RequestBody body) {
-  const Bytes message = encode(Request{++last_tag_, std::move(body)});
+std::uint64_t Connection::send(RequestBody body, std::uint8_t version) {
+  const Bytes message = encode(Request{++last_tag_, std::move(body), version});
   if (message.size() > kMaxMessageBytes) {
     throw BadInput("a request may have at most " + std::to_string(kMaxMessageBytes) + " bytes");
   }
@@ -70,8 +71,17 @@ std::optional<Reply> Connection::receive(Nanos timeout) {
 
 ReplyBody Connection::call(RequestBody body, Nanos timeout) {
   const HostTime deadline = host_now() + std::min(timeout, kLongestWait);
-  const std::uint64_t tag = send(std::move(body));
+  std::optional<RequestBody> again;
+  if (newest_ > kClientVersion &&
+      (std::holds_alternative<AskReport>(body) || std::holds_alternative<AskMine>(body)))
+    again = body;
+  std::uint64_t tag = send(std::move(body), again ? newest_ : kClientVersion);
   while (auto reply = receive(deadline - host_now())) {
+    if (reply->tag == kUntagged && again) {
+      channel_ = Channel(connect_to(folder_));
+      tag = send(*std::exchange(again, std::nullopt), newest_ = kClientVersion);
+      continue;
+    }
     if (reply->tag == tag || reply->tag == kUntagged) return std::move(reply->body);
   }
   throw Unreachable("the daemon did not reply in time");

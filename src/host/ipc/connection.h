@@ -23,11 +23,12 @@ class Connection {
   explicit Connection(const std::filesystem::path& folder);
 
   /// Queues a request, writes what it can without blocking, and returns the tag of its replies.
-  std::uint64_t send(RequestBody body);
+  std::uint64_t send(RequestBody body, std::uint8_t version = kClientVersion);
   /// The next reply, waiting up to `timeout`; with 0 it never blocks. Also writes queued requests.
   /// When polling `fd`, call it until it gives nothing. Throws Unreachable.
   std::optional<Reply> receive(Nanos timeout);
   /// Sends a request and returns its first reply, dropping replies to earlier ones. Throws Unreachable.
+  /// A report is asked for in the newest version. If an older daemon hangs up on that, it connects again.
   ReplyBody call(RequestBody body, Nanos timeout);
 
   /// For poll or epoll: wait for input, and for output too while `wants_write`.
@@ -35,7 +36,9 @@ class Connection {
   [[nodiscard]] bool wants_write() const { return channel_.unsent() > 0; }
 
  private:
+  std::filesystem::path folder_;
   Channel channel_;
+  std::uint8_t newest_ = kVersion;
   std::uint64_t last_tag_ = 0;
 };
 

@@ -163,6 +163,7 @@ struct Fields<Health> {
        v.no_spare_voter, v.archive_failing, v.cloned, v.backlog_age, v.unrefillable, v.lost, v.roster_head,
        v.overdue_copies, v.hears_fork, v.twins);
     io.since(3, v.group.low, v.exposed_for, v.via, v.battery);
+    io.since(4, v.room_lasts, v.drains_in);
   }
 };
 template <>
@@ -214,6 +215,7 @@ struct Fields<LogReport> {
        v.own_bytes, v.short_of_far_copy, v.issued_short, v.in_doubt, v.full_neighbours, v.declined,
        v.declining, v.scrub_passes, v.damaged, v.repaired);
     io.since(3, v.exposed, v.exposed_for);
+    io.since(4, v.room_lasts, v.drains_in);
   }
 };
 template <>

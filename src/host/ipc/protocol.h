@@ -18,7 +18,10 @@
 
 namespace meshtime::ipc {
 
-inline constexpr std::uint8_t kVersion = 3;
+inline constexpr std::uint8_t kVersion = 4;
+/// Version 4 adds only to reports for operators. Others ask in this one, which the daemons of 0.5 and 0.6
+/// know.
+inline constexpr std::uint8_t kClientVersion = 3;
 /// A daemon replies in the version that it is asked in. Each later one only appends fields.
 inline constexpr std::uint8_t kOldestVersion = 2;
 /// No start has this name, so an event that was captured in it only looks its retry key up.
@@ -270,7 +273,7 @@ using ReplyBody =
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.
   RequestBody body;
-  std::uint8_t version = kVersion;
+  std::uint8_t version = kClientVersion;
 };
 
 struct Reply {

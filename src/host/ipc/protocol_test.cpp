@@ -1,7 +1,10 @@
 #include "host/ipc/protocol.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/socket.h>
+
+#include <thread>
 
 #include "common/base/error.h"
 #include "common/base/random.h"
@@ -38,7 +41,7 @@ Reply some_report() {
 TEST(Protocol, HasTheDocumentedBytes) {
   EXPECT_EQ(to_hex(encode(Request{1, Now{}})), "030100");
   EXPECT_EQ(to_hex(encode(Request{300, Get{"ab"}})), "03ac0203026162");
-  EXPECT_EQ(to_hex(encode(Reply{1, Captured{{5}, 7}})), "0301020a07");
+  EXPECT_EQ(to_hex(encode(Reply{1, Captured{{5}, 7}, 3})), "0301020a07");
 }
 
 TEST(Protocol, RefusesVersion1AndSaysWhatToDo) {
@@ -48,8 +51,14 @@ TEST(Protocol, RefusesVersion1AndSaysWhatToDo) {
 
 TEST(Protocol, AnAnswerInVersion2LacksOnlyTheAppendedNames) {
   const std::string older = to_hex(encode(Reply{1, some_answer(), 2}));
-  EXPECT_EQ("03" + older.substr(2) + "080506", to_hex(encode(Reply{1, some_answer()})));
+  EXPECT_EQ("03" + older.substr(2) + "080506", to_hex(encode(Reply{1, some_answer(), 3})));
   EXPECT_EQ(decode_request(Bytes{2, 1, 0}).version, 2);
+}
+
+TEST(Protocol, OnlyVersion4HasTheForecasts) {
+  const Report report{.log = {.room_lasts = 5, .drains_in = 6}};
+  EXPECT_EQ(std::get<Report>(decode_reply(encode(Reply{1, report, 4})).body).log.drains_in, 6);
+  EXPECT_EQ(encode(Reply{1, report, 3}), encode(Reply{1, Report{}, 3}));
 }
 
 TEST(Protocol, MessagesSurviveARoundTrip) {
@@ -86,9 +95,31 @@ TEST(Protocol, DamagedMessagesAreRefusedOrHaveOneEncoding) {
   EXPECT_GT(refused, 500);
   EXPECT_THAT(
       [] {
-        decode_request(Bytes{4, 1, 0});
+        decode_request(Bytes{5, 1, 0});
       },
-      testing::ThrowsMessage<BadInput>(testing::HasSubstr("version 4")));
+      testing::ThrowsMessage<BadInput>(testing::HasSubstr("version 5")));
+}
+
+TEST(Connection, AsksAnOlderDaemonForItsReportAgain) {
+  const TestFolder folder;
+  const Descriptor listener = bind_local(folder.path / kSocketFile, SOCK_STREAM, 0600);
+  ASSERT_EQ(listen(listener.get(), 2), 0);
+  Connection client(folder.path);
+  const std::jthread daemon([&] {
+    for (const std::uint8_t expected : {kVersion, kClientVersion}) {
+      pollfd waiting{.fd = listener.get(), .events = POLLIN};
+      if (poll(&waiting, 1, 60'000) != 1) return;
+      Channel server(Descriptor(accept(listener.get(), nullptr, nullptr)));
+      std::optional<ByteView> message;
+      while (!message && server.fill()) message = server.next();
+      const Request request = decode_request(message.value());
+      EXPECT_EQ(request.version, expected);
+      server.queue(encode(expected == kVersion ? Reply{kUntagged, Refusal{"too new"}, kOldestVersion}
+                                               : Reply{request.tag, Report{.device = 7}, expected}));
+      server.flush();
+    }
+  });
+  EXPECT_EQ(std::get<Report>(client.call(AskReport{}, 60 * kSecond)).device, 7U);
 }
 
 TEST(Connection, PipelinesLargeMessagesInAFolderWithALongPath) {

@@ -148,6 +148,8 @@ void add_records(MetricList& list, const LogReport& log) {
   list.sample("far", log.short_of_far_copy);
   list.single("exposed_entries", log.exposed, "Own entries of stamps that one fall could still take.");
   list.single("oldest_exposed_seconds", seconds(log.exposed_for), "The age of the oldest of those.");
+  list.family("room_lasts_seconds", "", "How long a cut its disk would last, at the last hour's rate.");
+  if (log.room_lasts) list.sample("", seconds(*log.room_lasts));
   list.single("stamps_issued_short_total", log.issued_short, "Stamps issued with fewer than three copies.");
   list.single("stamps_in_doubt_total", log.in_doubt, "Stamps that did not reach enough disks in time.");
   list.single("full_neighbours", log.full_neighbours.size(),

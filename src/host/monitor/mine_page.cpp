@@ -95,6 +95,8 @@ void add_device(std::string& text, const DeviceView& view) {
   out.set("backlog", health.backlog, current);
   out.set("oldest_waiting_s", health.backlog_age / kSecond, current);
   out.set("oldest_exposed_s", health.exposed_for / kSecond, fresh);
+  out.set("drains_in_s", health.drains_in.value_or(0) / kSecond, current && health.drains_in);
+  out.set("room_lasts_s", health.room_lasts.value_or(0) / kSecond, current && health.room_lasts);
   out.set("disk_bytes", health.disk_bytes, heard);
   out.set("supply", supply_name(battery));
   out.set("battery", battery_text(battery));

@@ -547,6 +547,11 @@ class Judge {
       mine_.oldest_exposed = std::max(mine_.oldest_exposed, health->exposed_for);
     if (const Health* health = view.current()) {
       mine_.backlog += health->backlog;
+      mine_.drains_in = std::max(mine_.drains_in, health->drains_in);
+      if (health->room_lasts && *health->room_lasts < mine_.room_lasts.value_or(INT64_MAX)) {
+        mine_.room_lasts = health->room_lasts;
+        mine_.least_room_on = view.name;
+      }
       mine_.oldest_waiting = std::max(mine_.oldest_waiting, health->backlog_age);
     } else {
       ++mine_.unheard;
@@ -638,6 +643,10 @@ std::string MineView::records() const {
   if (unheard > 0) text += fmt::format("unknown for the {} not reporting; on the others, ", unheard);
   text += std::to_string(backlog);
   if (oldest_waiting > 0) text += fmt::format(", the oldest for at least {}", age_text(oldest_waiting));
+  if (drains_in)
+    text += fmt::format(". The backlogs that shrink will be archived in about {}", age_text(*drains_in));
+  if (room_lasts)
+    text += fmt::format(". {} has room for a cut of only {}", least_room_on, age_text(*room_lasts));
   return fmt::format("{}. Oldest stamp exposed to a fall: {}.", text,
                      oldest_exposed > 0 ? age_text(oldest_exposed)
                      : unheard > 0      ? "none that is known"

@@ -112,8 +112,11 @@ struct MineView {
   std::uint64_t archived = 0;
   std::uint64_t backlog = 0;  ///< Of the devices that report. That of the others is unknown.
   Nanos oldest_waiting = 0;
-  Nanos oldest_exposed = 0;  ///< Of their stamps that one fall could still take.
-  std::size_t unheard = 0;   ///< Those others.
+  Nanos oldest_exposed = 0;         ///< Of their stamps that one fall could still take.
+  std::size_t unheard = 0;          ///< Those others.
+  std::optional<Nanos> drains_in;   ///< The latest of the long backlogs that shrink.
+  std::optional<Nanos> room_lasts;  ///< The least that a device has reported,
+  std::string least_room_on;        ///< and its name.
   std::array<std::size_t, kProblemNames.size()> with_problem{};
   std::string summary;              ///< One sentence.
   std::vector<Finding> findings;    ///< The gravest first.

@@ -66,6 +66,15 @@ class MineViewTest : public testing::Test {
   MineReport report{.listening_for = 200 * kSecond, .archiving = true, .gateways_in_touch = {4}};
 };
 
+TEST_F(MineViewTest, NamesTheLeastRoomAndTheLatestDrain) {
+  for (const DeviceId device : {1U, 2U}) {
+    report.devices.at(device).health.room_lasts = kSecond * 3600 * 20 * device;
+    report.devices.at(device).health.drains_in = kSecond * 600 * device;
+  }
+  EXPECT_THAT(view().records(),
+              HasSubstr("archived in about 20 min. post-10 has room for a cut of only 20 h."));
+}
+
 TEST_F(MineViewTest, AHealthyMineIsListedByName) {
   const MineView mine = view();
   EXPECT_TRUE(mine.healthy);

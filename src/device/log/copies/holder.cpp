@@ -182,7 +182,8 @@ void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
     ++declined_;
     declining_until_ = context_.now + kDeclineIsNews;
   };
-  if (!context_.disk.failure(context_.now).empty() || !store_.has_room(entry, task->request.archived))
+  if (!context_.disk.failure(context_.now).empty() ||
+      !store_.room().takes(entry, task->request.archived, !store_.logs().contains(entry.parcel.log)))
     return decline();
   std::vector<Receipt> receipts = entry.receipts;
   if (task->request.wants_receipt) task->receipt = receipts.emplace_back(sign_for(entry));

@@ -34,6 +34,7 @@ constexpr Nanos kLongestRest = 30 * kSecond;
 // In the units of `Surroundings::cost`.
 constexpr double kCostOfSlow = 2.5;
 constexpr double kCostOfFailure = 4;
+constexpr double kCostOfLoad = 10;
 constexpr double kCostOfNoWitness = 12;
 /// One holder's receipts in a row travel under one signature.
 constexpr double kWorthOfARun = 0.6;
@@ -180,6 +181,21 @@ Uptime NearCopies::listen_until(const Flight& flight) const {
   return std::max(gained_at_ + round, flight.started + wait);
 }
 
+// If two of three neighbours filled first, the third's room would give only one copy.
+double NearCopies::cost_of_load(const RadioPeer& holder) const {
+  if (!backlog_.is_heavy()) return 0;
+  const auto load_on = [&](const RadioPeer& peer) {
+    const auto record = records_.find(peer.device);
+    const bool is_poor =
+        peer.vehicle || peer.flagged ||
+        (record != records_.end() && (record->second.full || context_.now < record->second.slow_until));
+    return is_poor ? UINT64_MAX : backlog_.load_on(peer.device);
+  };
+  const auto has_less = [&](const RadioPeer& peer) { return load_on(peer) < load_on(holder); };
+  return kCostOfLoad * static_cast<double>(std::min<std::ptrdiff_t>(
+                           std::ranges::count_if(context_.peers(), has_less), kWantedReceipts));
+}
+
 double NearCopies::cost_of(const Flight& flight, const RadioPeer& peer, const std::vector<DeviceId>& hoped) {
   const Record& record = record_of(peer.device);
   const auto asked = std::ranges::find(flight.asks, peer.device, &Ask::holder);
@@ -190,7 +206,7 @@ double NearCopies::cost_of(const Flight& flight, const RadioPeer& peer, const st
     return -kCostOfFailure *
            (std::ranges::count(flight.open.receipts, peer.device, &Receipt::holder) > 0 ? 1 : 2);
   return surroundings_.cost(peer, hoped.empty() ? peer.device : hoped[0]) + kCostOfFailure * failures +
-         (context_.now < record.slow_until ? kCostOfSlow : 0) +
+         (context_.now < record.slow_until ? kCostOfSlow : 0) + cost_of_load(peer) +
          (peer.flagged || context_.now < record.no_witness_until ? kCostOfNoWitness : 0) -
          (net::contains(last_holders_, peer.device) ? kWorthOfARun : 0);
 }
@@ -276,6 +292,7 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
   }
   if (outcome.receipt) {
     last_receipt_at_ = context_.now;
+    backlog_.on_receipt(holder);
     flight.receipts.push_back(*outcome.receipt);
     flight.air_failed = flight.air_failed || asked.failures > 0 || waited > kMuteAfter / 4;
     record = {.tight_until = record.tight_until, .tight_for = flight.archived ? 0 : record.tight_for};
@@ -327,6 +344,7 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
 }
 
 void NearCopies::run() {
+  backlog_.run();
   if (const std::size_t peers = std::min(context_.peers().size(), kWantedReceipts); peers != peers_) {
     if (peers > std::exchange(peers_, peers)) {
       gained_at_ = context_.now;

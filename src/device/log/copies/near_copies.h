@@ -1,6 +1,7 @@
 // Gets each of the device's entries onto two neighbours' disks: at once if it can, and otherwise later.
 #pragma once
 
+#include "device/log/copies/backlog.h"
 #include "device/log/copies/holder.h"
 #include "device/log/copies/ledger.h"
 #include "device/log/exchange/replicator.h"
@@ -49,6 +50,7 @@ class NearCopies {
   void run();
   [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
 
+  [[nodiscard]] const Backlog& backlog() const { return backlog_; }
   [[nodiscard]] Uptime last_receipt_at() const { return last_receipt_at_; }
   /// Those in reach that had no room when they were last asked, unless that was long ago.
   [[nodiscard]] std::vector<DeviceId> full_neighbours() const;
@@ -105,6 +107,8 @@ class NearCopies {
   bool advance(Flights::iterator flight);
   /// Of asking this neighbour beside those that are hoped for.
   double cost_of(const Flight& flight, const RadioPeer& peer, const std::vector<DeviceId>& hoped);
+  /// It grows with the neighbours that have been given less of a backlog that might fill them.
+  [[nodiscard]] double cost_of_load(const RadioPeer& holder) const;
   bool is_mute(const Flight& flight, DeviceId holder);
   void ask(Flights::iterator flight, DeviceId holder, DeviceId lead);
   void on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome);
@@ -130,6 +134,7 @@ class NearCopies {
   const net::Surroundings& surroundings_;
   const Holder& holder_;
   const Ledger& ledger_;
+  Backlog backlog_{context_, store_};
   std::map<DeviceId, Record> records_;
   Flights flights_;  ///< Alarms first, then the oldest, and last one in the background.
   Deadline look_at_;

@@ -128,7 +128,7 @@ bool Pruner::is_freeing(const LogId& log, Seq seq) const {
 }
 
 bool Pruner::needs_room(const LogId& log) const {
-  return context_.disk.is_full(context_.now) || store_.is_nearly_full(log);
+  return context_.disk.is_full(context_.now) || store_.room().is_nearly_full(log.device);
 }
 
 void Pruner::free_if_needed() {

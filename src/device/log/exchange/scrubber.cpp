@@ -15,7 +15,21 @@ constexpr Nanos kTurns = 64;
 
 }  // namespace
 
+void Scrubber::start() {
+  if (!due_.is_set()) cursor_ = marked_ = {store_.checked_to().log, store_.checked_to().seq};
+  due_ = context_.now + kFirstPassAfter;
+}
+
+// If it is lost, some entries are only read twice.
+void Scrubber::mark(const Place& place) {
+  unmarked_ = 0;
+  if (place != marked_ &&
+      context_.disk.write_lazily({table_key(Table::scrubbed), entry_key(place.log, place.seq)}, context_.now))
+    marked_ = place;
+}
+
 void Scrubber::hurry() {
+  if (!due_.is_set()) marked_ = {store_.checked_to().log, store_.checked_to().seq};
   hurried_ = start_over_ = true;
   due_ = context_.now;
 }
@@ -25,6 +39,7 @@ void Scrubber::run() {
   if (std::exchange(start_over_, false)) {
     cursor_ = {};
     end_.reset();
+    mark({});
   }
   auto at = store_.logs().lower_bound(cursor_.log);
   if (at != store_.logs().end() && at->first == cursor_.log && end_ && cursor_.seq >= *end_) {
@@ -38,10 +53,11 @@ void Scrubber::run() {
     start_over_ = true;
     hurried_ = false;
     ++passes_;
+    mark({});
     return;
   }
   if (!end_ || at->first != cursor_.log) {
-    cursor_ = {at->first, 0};
+    cursor_ = {at->first, at->first == cursor_.log ? cursor_.seq : 0};
     end_ = at->second.end;
   }
   reading_ = true;
@@ -49,6 +65,7 @@ void Scrubber::run() {
               [this](Seq seq, const std::optional<StoredEntry>&) {
                 reading_ = false;
                 cursor_.seq = seq + 1;
+                if (++unmarked_ >= kEntriesPerMark) mark(cursor_);
                 const Nanos pause = context_.on_battery() ? 500 * kMillisecond : 10 * kMillisecond;
                 in_this_pass_ += pause;
                 due_ = context_.now + (!context_.disk.read_failure().empty() ? DiskQueue::kRetryAfter

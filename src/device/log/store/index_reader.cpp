@@ -6,6 +6,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kPageRows = 512;
+constexpr Seq kLongLog = 8192;
 
 /// Each read that is out keeps it alive.
 class IndexReader : public std::enable_shared_from_this<IndexReader> {
@@ -17,7 +18,7 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
     read_owner([this](bool read) {
       if (!read) return done_({.whole = false});
       scan(
-          table_key(Table::index), [this](const Row& row) { take_state(row); },
+          table_key(Table::index), table_key(Table::index), [this](const Row& row) { take_state(row); },
           [this] { check_below(keys_under(table_key(Table::entries), 0).to); });
     });
   }
@@ -26,12 +27,15 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
   using Visit = std::function<void(const Row&)>;
 
   void read_owner(const std::function<void(bool read)>& then) {
-    context_.disk.read({keys_under(table_key(Table::owner), 1), keys_under(table_key(Table::keeper), 1)},
+    context_.disk.read({keys_under(table_key(Table::owner), 1), keys_under(table_key(Table::keeper), 1),
+                        keys_under(table_key(Table::scrubbed), 1)},
                        [this, self = shared_from_this(), then](DiskResult& result) {
                          const bool read = !result.rows.empty();
                          if (read && !opened_ && !result.rows[0].empty())
                            index_.owner = decode_owner(result.rows[0][0].value);
                          if (read && !opened_) index_.has_state = !result.rows[1].empty();
+                         if (read && !result.rows[2].empty())
+                           index_.checked_to = parse_place(result.rows[2][0].value).value_or(RowPlace{});
                          opened_ = true;
                          index_.whole = index_.whole && read;
                          then(read || result.skipped_rows);
@@ -44,13 +48,13 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
     if (auto state = decode_log_state(row.value); state && key.done()) index_.logs[log] = std::move(*state);
   }
 
-  void scan(const Bytes& prefix, const Visit& visit, const std::function<void()>& then) {
+  void scan(const Bytes& prefix, const Bytes& from, const Visit& visit, const std::function<void()>& then) {
     const auto visit_page = [visit](const std::vector<Row>& rows) {
       for (const Row& row : rows) visit(row);
       return true;
     };
     // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): it loses track of what std::function owns.
-    scan_rows(context_.disk, keys_under(prefix, kPageRows), visit_page,
+    scan_rows(context_.disk, {from, keys_under(prefix, 0).to, kPageRows}, visit_page,
               [this, self = shared_from_this(), then](bool whole) {
                 index_.whole = index_.whole && whole;
                 then();
@@ -75,7 +79,9 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
 
   void rebuild(const LogId& log) {
     LogState& state = index_.logs[log];
-    state.bytes = 0;
+    // A long row is not saved with each entry, and to read days of those would hold up the time.
+    const Seq from = state.end >= kLongLog && state.order > 0 && !state.may_be_cut ? state.end : 0;
+    if (from == 0) state.bytes = 0;
     state.head = {};
     state.keys_in_doubt = log.device == context_.self() && log.stream == Stream::stamps;
     const auto take = [&state](const Row& row) {
@@ -85,9 +91,12 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
       state.end = std::max(state.end, place->seq + 1);
       if (place->kind == RowPlace::Kind::entry) state.stored.add({place->seq, place->seq + 1});
     };
-    scan(log_key(Table::entries, log), take, [this, log, take] {
-      scan(log_key(Table::blobs, log), take, [this, log] { check_below(log_key(Table::entries, log)); });
-    });
+    scan(log_key(Table::entries, log), from == 0 ? log_key(Table::entries, log) : place_key(log, from), take,
+         [this, log, from, take] {
+           scan(log_key(Table::blobs, log),
+                from == 0 ? log_key(Table::blobs, log) : block_key(log, from + kBlockEntries - 1), take,
+                [this, log] { check_below(log_key(Table::entries, log)); });
+         });
   }
 
   void finish() {

@@ -12,6 +12,7 @@ using LogIndex = std::map<LogId, LogState>;
 struct DiskIndex {
   LogIndex logs;
   std::optional<DiskOwner> owner;
+  RowPlace checked_to;     ///< See `Table::scrubbed`.
   bool has_state = false;  ///< The timekeeper's.
   bool whole = true;       ///< No read failed.
   bool readable = false;   ///< Any failure is of one part, as the first read and the last show.

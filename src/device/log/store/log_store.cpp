@@ -19,15 +19,6 @@ constexpr std::size_t kMaxHeadsPerEntry = 4;
 constexpr std::size_t kMaxCopiesOfAVehicle = 32;
 /// A row of the index that lists more ranges than this is saved that many times more seldom.
 constexpr std::size_t kRangesPerSave = 256;
-/// Copies leave this much of the disk free, or as much as they take.
-constexpr std::uint64_t kRoomForOwnStamps = 16 << 20;
-/// Only alarms take this last part of each limit.
-constexpr std::uint64_t kPartForAlarms = 32;
-
-/// A disk with less than this free is full, which says nothing of its size.
-constexpr std::uint64_t kSomeRoom = 128 << 10;
-
-bool is_near(std::uint64_t used, std::uint64_t limit) { return used >= limit - limit / 8; }
 
 std::vector<Row> receipt_rows(const std::vector<Receipt>& receipts) {
   std::vector<Row> rows;
@@ -159,6 +150,7 @@ void LogStore::on_index(DiskIndex index) {
   take_logs(index.logs);
   index.whole ? index_error_.clear() : void(reread_at_ = context_.now + kPassOverAfter);
   was_empty_ = !index.owner && !index.has_state && logs_.empty();
+  checked_to_ = index.checked_to;
   if (index.owner) {
     neighbours_ = index.owner->neighbours;
     strays_ = index.owner->strays;
@@ -193,6 +185,7 @@ void LogStore::probe() {
 }
 
 void LogStore::run() {
+  room_.run();
   const bool is_overdue =
       context_.disk.has_stalled(context_.now) || (!loaded_ && context_.now.ns > DiskQueue::kStalledAfter);
   // After a pause, the disk's answer may only be next in line.
@@ -221,7 +214,7 @@ void LogStore::run() {
 }
 
 void LogStore::note_room(std::uint64_t free) {
-  const std::uint64_t capacity = own_bytes() + copy_bytes() + free;
+  const std::uint64_t capacity = room_.own_bytes() + room_.copy_bytes() + free;
   if (capacity <= capacity_ + capacity_ / 8) return;
   capacity_ = capacity;
   owner_saved_ = false;
@@ -229,7 +222,7 @@ void LogStore::note_room(std::uint64_t free) {
 
 bool LogStore::note_losses(const DiskResult& result) {
   if (loaded_ && !result.error.empty()) probe_at_.no_later_than(context_.now + DiskQueue::kRetryAfter);
-  if (loaded_ && result.free_bytes >= kSomeRoom) note_room(*result.free_bytes);
+  if (loaded_ && result.free_bytes >= StoreRoom::kSomeRoom) note_room(*result.free_bytes);
   if (result.losses <= losses_) return false;
   losses_ = result.losses;
   if (!loaded_) return false;
@@ -285,7 +278,7 @@ void LogStore::order_followers(BootId boot) {
   const DeviceId self = context_.self();
   std::vector<LogId> moved{{self, boot}};
   // No log follows a later one, so this ends well within the limit.
-  for (std::size_t left = kMaxLogsPerIssuer; !moved.empty() && left > 0; --left) {
+  for (std::size_t left = StoreRoom::kMaxLogsPerIssuer; !moved.empty() && left > 0; --left) {
     const LogId earlier = moved.back();
     moved.pop_back();
     const std::uint64_t least = state(earlier).order + 1;
@@ -332,6 +325,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   state.order = order_with(state, open.entry);
   state.last_put = ++puts_;
   state.bytes += put.bytes;
+  if (!came_back) room_.note_new(log.device, put.bytes);
   if (place.end >= state.end && !fork) state.head = entry.hash;
   state.end = std::max(state.end, place.end);
   if (!put.had) state.unwritten.add(place);
@@ -577,6 +571,7 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
   update(log, [&](LogState& changed) {
     changed.awaited.remove(place);
     changed.bytes += bytes;
+    room_.note_new(log.device, bytes);
     for (const Receipt& receipt : receipts) add_copy(changed, {receipt.holder}, vehicle).held.add(place);
     if (changed.spared.contains(seq)) note_shown(changed, saved, place);
     if (bytes > 0 && collecting_) changed.uncollected.add(place);
@@ -794,54 +789,6 @@ void LogStore::note_keys(const LogId& log, std::uint64_t keys, std::uint64_t byt
     changed.keys_in_doubt = false;
     changed.bytes -= std::min(bytes, changed.bytes);
   });
-}
-
-void LogStore::count_in(const LogId& log, const LogState& state, bool in) {
-  const auto count = [&](Usage& usage) {
-    usage.bytes = in ? usage.bytes + state.bytes : usage.bytes - state.bytes;
-    usage.logs = in ? usage.logs + 1 : usage.logs - 1;
-  };
-  count(usage_[log.device]);
-  if (log.device != context_.self()) count(lent_);
-}
-
-LogStore::Usage LogStore::usage_of(DeviceId device) const {
-  const auto found = usage_.find(device);
-  return found == usage_.end() ? Usage{} : found->second;
-}
-
-bool LogStore::has_less_free_than(std::uint64_t bytes) const {
-  return context_.disk.free_bytes().value_or(bytes) < bytes;
-}
-
-std::uint64_t LogStore::reserve() const { return std::min(kRoomForOwnStamps, own_bytes() / 2 + lent_.bytes); }
-
-bool LogStore::has_room(const OpenedEntry& open, bool archived) const {
-  const PackedEntry& entry = open.parcel;
-  std::uint64_t bytes = entry.packed.bytes->size();
-  for (const Blob& blob : entry.blobs) bytes += blob.bytes->size();
-  const Usage usage = usage_of(entry.log.device);
-  const CopyLimits limits = archived ? limits_.in_calm() : limits_;
-  const bool is_alarm = open.entry.is_urgent();
-  const auto fits = [&](std::uint64_t used, std::uint64_t limit) {
-    return used <= limit - (archived ? limit / 4 : is_alarm ? 0 : limit / kPartForAlarms);
-  };
-  const bool fits_index = logs_.contains(entry.log) ||
-                          (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
-  const std::uint64_t for_own = std::min(kRoomForOwnStamps, lent_.bytes);
-  return fits_index && fits(usage.bytes + bytes, limits.bytes_per_issuer) &&
-         fits(lent_.bytes + bytes, limits.bytes) &&
-         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom
-                                      : for_own - (is_alarm ? for_own / 4 : 0));
-}
-
-bool LogStore::is_nearly_full(const LogId& log) const {
-  const Usage usage = usage_of(log.device);
-  const CopyLimits limits = limits_.in_calm();
-  if (has_less_free_than(reserve() * 5 / 4)) return true;
-  if (log.device == context_.self()) return is_near(usage.bytes, limits.own_bytes);
-  return is_near(usage.bytes, limits.bytes_per_issuer) || is_near(usage.logs, kMaxLogsPerIssuer) ||
-         is_near(lent_.bytes, limits.bytes) || is_near(lent_.logs, kMaxLogs);
 }
 
 const LogState& LogStore::state(const LogId& log) const {

@@ -4,15 +4,13 @@
 #include <set>
 
 #include "device/log/store/index_reader.h"
+#include "device/log/store/store_room.h"
 
 namespace meshtime {
 
 /// It alone changes the index, and saves each change when convenient.
 class LogStore {
  public:
-  /// Of other devices' logs.
-  static constexpr std::size_t kMaxLogs = 65'536;
-  static constexpr std::size_t kMaxLogsPerIssuer = 16'384;
   /// A part of the disk that fails for this long, while the rest can be read, is passed over.
   static constexpr Nanos kPassOverAfter = 30 * kSecond;
 
@@ -44,7 +42,7 @@ class LogStore {
   using Loaded = std::function<void(Seq seq, std::optional<StoredEntry> stored)>;
 
   LogStore(Context& context, CopyLimits limits, Events events)
-      : context_(context), limits_(limits), events_(std::move(events)) {}
+      : context_(context), room_(context, limits), events_(std::move(events)) {}
 
   /// Reads the index, as often as it takes. No copy may be taken and no stamp logged until `loaded`.
   void open();
@@ -78,6 +76,8 @@ class LogStore {
   void set_strays(const std::vector<DeviceId>& strays) {
     if (std::exchange(strays_, strays) != strays) owner_saved_ = false;
   }
+  /// Where a long check of the disk had got to when the device last ran.
+  [[nodiscard]] const RowPlace& checked_to() const { return checked_to_; }
   /// Writes the timekeeper's row, even if the rows that would share its write do not fit.
   void save_state(Row row, std::function<void(bool durable)> saved);
   /// The largest that the store has had room to be. Absent if the disk has been full for as long as is known.
@@ -148,13 +148,7 @@ class LogStore {
   /// Some of a log's blobs are gone, so the next entry must bring all of its own.
   void forget_blobs(const LogId& log) { recent_.erase(log); }
 
-  /// Whether a copy of this entry is within the limits. One that is `archived` must leave so much room that
-  /// nothing is erased for its sake. The last of each limit is for alarms.
-  [[nodiscard]] bool has_room(const OpenedEntry& open, bool archived) const;
-  /// Whether what is archived of this log should go, to leave room for an outage.
-  [[nodiscard]] bool is_nearly_full(const LogId& log) const;
-  [[nodiscard]] std::uint64_t own_bytes() const { return usage_of(context_.self()).bytes; }
-  [[nodiscard]] std::uint64_t copy_bytes() const { return lent_.bytes; }
+  [[nodiscard]] const StoreRoom& room() const { return room_; }
   [[nodiscard]] std::uint64_t repaired() const { return repaired_; }
 
   [[nodiscard]] const LogIndex& logs() const { return logs_; }
@@ -166,10 +160,6 @@ class LogStore {
   [[nodiscard]] Logs own_logs() const { return logs_of(context_.self()); }
 
  private:
-  struct Usage {
-    std::uint64_t bytes = 0;
-    std::size_t logs = 0;
-  };
   struct HeldBlob {
     Tag tag{};
     std::uint64_t followed_by = 0;  ///< Bytes of later entries.
@@ -211,11 +201,9 @@ class LogStore {
   void update(const LogId& log, const std::function<void(LogState&)>& change);
   void save(const LogId& log, LogState& state);
   void save_all();
-  void count_in(const LogId& log, const LogState& state, bool in);
-  [[nodiscard]] Usage usage_of(DeviceId device) const;
-  [[nodiscard]] bool has_less_free_than(std::uint64_t bytes) const;
-  /// What is kept free for an outage, by erasing what is safely archived.
-  [[nodiscard]] std::uint64_t reserve() const;
+  void count_in(const LogId& log, const LogState& state, bool in) {
+    room_.count(log.device, state.bytes, in);
+  }
   [[nodiscard]] bool is_own_stamps(const LogId& log) const {
     return log.device == context_.self() && log.stream == Stream::stamps;
   }
@@ -225,7 +213,7 @@ class LogStore {
   void load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace& place, Check check, Loaded done);
 
   Context& context_;
-  CopyLimits limits_;
+  StoreRoom room_;
   Events events_;
   bool loaded_ = false;
   std::string index_error_;
@@ -245,10 +233,9 @@ class LogStore {
   std::vector<DeviceId> neighbours_;
   std::vector<DeviceId> strays_;
   std::uint64_t capacity_ = 0;
+  RowPlace checked_to_;
   bool collecting_ = false;
   std::vector<Put> held_up_;
-  std::map<DeviceId, Usage> usage_;
-  Usage lent_;
   std::uint64_t states_saved_ = 0;
   std::uint64_t last_order_ = 0;
   std::uint64_t puts_ = 0;

@@ -26,7 +26,9 @@ TEST(Health, EveryFieldComesBack) {
                       .lost = {0, 70'000},
                       .beside = {0, std::nullopt},
                       .boot = 200,
-                      .made = 9};
+                      .made = 9,
+                      .room_lasts = 7200 * kSecond,
+                      .drains_in = 840 * kSecond};
   Writer out;
   write_health(out, health);
   Reader in(out.view());
