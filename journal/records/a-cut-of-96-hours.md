@@ -1,6 +1,6 @@
 # A cut of 96 hours
 
-Two neighbours with disks of 16 GiB now hold ten stamps a second for 180 hours, where they held 39, and more neighbours fill together. Flash writes still creep, and a daemon still writes 65 to 85 times what it stores for a lone stamp.
+Two neighbours with disks of 16 GiB now hold ten stamps a second for 180 hours, where they held 39, and more neighbours fill together. A backlog drains no faster, flash writes still creep, and a daemon still writes 65 to 85 times what it stores for a lone stamp.
 
 ## The room was not there
 
@@ -21,7 +21,16 @@ Two wrong turns in the spreading. Avoiding a neighbour only when two others had 
 
 ## The drain
 
-In `refuge.toml` the busy device had 54,650 entries waiting at the heal, of four stamps each. They went at 9 a second, and 96% were archived in 115 minutes. An entry costs the air several times what one more stamp in it does, so a battery whose backlog is half an hour old now makes one entry a second. It stops for a minute if two entries in a row gain nothing by that.
+In `refuge.toml` the busy device has 54,650 entries waiting at the heal. The guess was that entries, not stamps, take the air: so a battery whose backlog was half an hour old made one entry a second, unless its clients awaited each stamp. [That patch](../../experiments/long-cuts/one-entry-a-second.patch) lost.
+
+| seed 9734 | as it is | one entry a second |
+| --- | --- | --- |
+| of 238,900 stamps, archived 115 minutes after the heal | 96.4% | 98.5% |
+| half of them, minutes | 63 | 62 |
+| a stamp's wait during the cut, p99 | 0.95 s | 1.45 s |
+| the busiest device's current | 4.3 mA | 3.5 mA |
+
+So the drain goes by stamps, at about 45 a second with the new ones. Two hops of 250 kbit/s carry some 11 kB a second, and a stamp adds about 48 bytes, so the air's limit is near 18 minutes. What holds the upload to a fifth of that was not found. Meanwhile new stamps reached an archive within 22 s after the first 45 minutes, and new alarms within 3 s.
 
 ## Where a daemon's writes go
 

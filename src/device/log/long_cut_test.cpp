@@ -186,29 +186,6 @@ TEST(Backlog, ADeviceSaysWhenItWillHaveDrained) {
   EXPECT_FALSE(mesh.report(0).drains_in);
 }
 
-TEST(Backlog, InALongCutABatterySparesEntriesButHoldsUpNoClientThatWaits) {
-  LogMesh mesh(4, 1, {3});
-  mesh.nodes[0].on_battery = mesh.nodes[3].cut_off = true;
-  mesh.start(0);
-  const auto entries_in_a_minute = [&] {
-    const std::uint64_t before = mesh.report(0).entries;
-    for (int i = 0; i < 600; ++i) {
-      mesh.stamp(0);
-      mesh.run(100 * kMillisecond);
-    }
-    return mesh.report(0).entries - before;
-  };
-  EXPECT_GT(entries_in_a_minute(), 300U);
-  mesh.run(kDrainIsNewsAfter);
-  EXPECT_LE(entries_in_a_minute(), 61U);
-  Nanos began = mesh.now;
-  EXPECT_EQ(mesh.alarm(0).first.copies, 3);
-  EXPECT_LT(mesh.now - began, 100 * kMillisecond);
-  began = mesh.now;
-  mesh.stamp_many(0, 1200);
-  EXPECT_LT(mesh.now - began, 150 * kSecond) << "it pauses for 120 s itself";
-}
-
 /// A lone device with an entry for each of so many stamps.
 void fill(LogMesh& mesh, std::uint64_t entries) {
   while (mesh.report(0).entries < entries) mesh.await(mesh.stamp(0));
