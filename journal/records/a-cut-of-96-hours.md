@@ -32,6 +32,8 @@ In `refuge.toml` the busy device has 54,650 entries waiting at the heal. The gue
 
 So the drain goes by stamps, at about 45 a second with the new ones. Two hops of 250 kbit/s carry some 11 kB a second, and a stamp adds about 48 bytes, so the air's limit is near 18 minutes. What holds the upload to a fifth of that was not found. Meanwhile new stamps reached an archive within 22 s after the first 45 minutes, and new alarms within 3 s.
 
+In `sealed.toml` (seed 9732), half of 61,861 stamps were archived in 30 minutes and all in 86. Far holders had made them clear meanwhile. That is 12 a second besides the new ones, and 45 minutes would need 23. Nothing was tried there.
+
 ## Where a daemon's writes go
 
 These are blocks of 4 KiB for each commit, from a trace of 201 on an issuer at ten stamps a second. It stores 881 bytes a stamp and writes 56,800. Its holders store 635 and write 54,100.
