@@ -163,7 +163,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Changing the voters](hosts/roster-seats.md) | Seats change one at a time, each on proof that a quorum has left the last seating, and only to devices that answer a census. | Stands. |
 | [Chips are judged together](hosts/chips-judged-together.md) | A blackout is timed by the hull of all chips that may have run on, and by none if they disagree or one is missing. | Stands. |
 | [Dark gateways, replugged adapters and IPv6 sources](hosts/networks-that-change.md) | A dark gateway gets one datagram a round, and link-local addresses follow an adapter's name. | Stands. |
-| [Drivers' timestamps, sample clocks and deadlines](hosts/instruments.md) | Three calls carry a bound from the mesh to hardware and back, all in the client, with no change to the daemon or its protocol. A 6 kHz recording reads as one trace through a cut and a restart, with every sample inside its record's claim. Four controllers that fire by deadline were proven within 62 us, in 300 shots. | Stands. |
+| [Drivers' timestamps, sample clocks and deadlines](hosts/instruments.md) | Three calls carry a bound from the mesh to hardware and back, all in the client, with no change to the daemon or its protocol. An hour at 6 kHz reads as one trace through a cut and a restart, with every sample inside its record's claim. Four controllers that fire by deadline were proven within 62 us, in 300 shots. | Stands. |
 | [Errors that are told to other software](hosts/errors-told-to-other-software.md) | chrony and the miniSEED example each stated an error that nothing proved. Both now state one that holds. | Stands. |
 | [Fitting a small chip](hosts/fitting-a-small-chip.md) | The core builds without exceptions and replays a tape on a Cortex-M4, but misses its goals for code, memory and time. | Stands. |
 | [From kernel timestamps to the counter](hosts/timestamp-conversion.md) | Kernel timestamps are converted at the rate that `adjtimex` declares if the clocks confirm it: 28 µs at 14 hops, against 226. | Stands. |

@@ -1,6 +1,6 @@
 # Drivers' timestamps, sample clocks and deadlines
 
-Three calls carry a bound from the mesh to hardware and back, all in the client, with no change to the daemon or its protocol. A 6 kHz recording reads as one trace through a cut and a restart, with every sample inside its record's claim. Four controllers that fire by deadline were proven within 62 us, in 300 shots.
+Three calls carry a bound from the mesh to hardware and back, all in the client, with no change to the daemon or its protocol. An hour at 6 kHz reads as one trace through a cut and a restart, with every sample inside its record's claim. Four controllers that fire by deadline were proven within 62 us, in 300 shots.
 
 ## The problem
 
@@ -23,8 +23,8 @@ A simulated device's answers for an hour, through a cut of 300 s and two power c
 
 ## What went wrong
 
-- **One trace is not a right trace.** ObsPy joins records that are within half a sample of each other, and then forgets their starts. Every record was within 211 us, and the trace still ended 22 ms out after ten minutes. A measured rate in blockette 100 cannot cure that, as ObsPy takes the first record's and a crystal wanders. So `even_trace.py` resamples.
-- Dropping every second old tie, whenever there were 65,536, doubled the oldest gaps each time: they would be hours long within two hours. A test of 200,000 ties showed it. The older half is now thinned evenly.
+- **One trace is not a right trace.** ObsPy joins records that are within half a sample of each other, and then forgets their starts. Every record was within 347 us, and the trace still ended 133 ms out after an hour. A measured rate in blockette 100 cannot cure that, as ObsPy takes the first record's and a crystal wanders. So `even_trace.py` resamples.
+- Dropping every second old tie, whenever there were 65,536, doubled the oldest gaps each time: they would be hours long within two hours. A test of 200,000 ties showed it. The older half is now thinned evenly. The hour was begun before that change, which touches only samples long past.
 - A rating of 50 ppm for a crystal that is 60 out takes 20 s to contradict at +-100 us, and the bounds grow falsely tight just before. Nothing can tell sooner.
 - The first check of shots against the lab's truth failed by 21 us. The test had taken the roster's numbers for the lab's.
 - MQTT 3.1.1 acknowledges a message that the broker's rights forbid, so a bridge with a password would have dropped alarms unseen. It speaks MQTT 5 whenever it has a name, and reads the reason code that Paho 1.6 discards.
