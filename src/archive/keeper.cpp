@@ -135,7 +135,10 @@ Keeper identify(const fs::path& folder, const fs::path& records) {
     keeper.trust = trust_at(folder);
     return keeper;
   }
-  if (!kept) kept = write_identity(folder, records, line_before_0_7(folder), Trust::plain);
+  if (!kept) {
+    kept = write_identity(folder, records, line_before_0_7(folder),
+                          awaits_a_disk(folder) ? Trust::doubted : Trust::plain);
+  }
   keeper.birthmark = birthmark_of(records);
   keeper.identity = word_for(fmt::format("{} {}", kept->serial, keeper.birthmark));
   const bool is_copy = kept->birthmark != keeper.birthmark;

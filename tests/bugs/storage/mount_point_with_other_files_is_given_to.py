@@ -6,7 +6,7 @@ Right: it gives nothing up, as /etc/fstab has a disk for that folder. With the d
 from pathlib import Path
 
 from _disks import a_day, surface
-from rig import must, require
+from rig import must, require, text
 from rig.archives import command, states
 from rig.disks import real_disk
 
@@ -24,6 +24,13 @@ def case(folder: Path) -> None:
     done = command(*job)
     require(done.returncode != 0 and "not mounted" in done.stderr and "retired" not in states(mine.archives[0]),
             f"the gateway gives its records up to a bare mount point, and the job exits {done.returncode}")
+    shelve = ("segments", "retire", folder / "own", point, "--keep-days", 0)
+    text("collect", folder / "own", mine.archives[0])
+    done = command(*shelve)
+    require(done.returncode != 0 and "not mounted" in done.stderr and "retired" not in states(folder / "own"),
+            f"the mount point itself is taken for a shelf, and the job exits {done.returncode}")
     real_disk(point)
     done = command(*job)
     require(done.returncode == 0 and "retired" in states(mine.archives[0]), f"its disk is refused: {done.stderr}")
+    done = command(*shelve)
+    require(done.returncode == 0 and "retired" in states(folder / "own"), f"its disk is no shelf: {done.stderr}")
