@@ -62,18 +62,26 @@ class Finder {
   }
 
  private:
+  /// How many would lose each thing. Along a stretch, each count is greatest at a place of its own.
+  struct Toll {
+    std::size_t quorum = 0;
+    std::size_t tightness = 0;
+    std::size_t archive = 0;
+  };
   /// Sections in a row along one tunnel.
   struct Stretch {
     std::size_t first = 0;
     std::size_t last = 0;
     std::size_t worst = 0;
     Harm::Size harm;
+    Toll toll;
   };
   /// What one fall does, in brief.
   struct Outcome {
     std::size_t cut_off = 0;  ///< 0 where there is a way round.
     bool no_quorum_left = false;
     Harm::Size harm;
+    Toll toll;
   };
 
   void add(std::vector<WeakSpot> rows, std::size_t most) {
@@ -120,7 +128,8 @@ class Finder {
       if (archives.at(1 - side) && !archives.at(side)) harm.archive = sides.at(side);
     }
     const bool all = !sides[0].empty() && harm.quorum.size() == sides[0].size() + sides[1].size();
-    const Outcome outcome{sides[0].size(), all, harm.size()};
+    const Outcome outcome{
+        sides[0].size(), all, harm.size(), {harm.quorum.size(), harm.tightness.size(), harm.archive.size()}};
     return {std::move(harm), outcome};
   }
 
@@ -146,6 +155,8 @@ class Finder {
       }
       Stretch& stretch = stretches[*stretch_of[at]];
       stretch.last = at;
+      for (const auto count : {&Toll::quorum, &Toll::tightness, &Toll::archive})
+        stretch.toll.*count = std::max(stretch.toll.*count, here.toll.*count);
       if (here.harm > stretch.harm) std::tie(stretch.worst, stretch.harm) = std::pair(at, here.harm);
     }
     std::ranges::stable_sort(stretches, std::greater(), &Stretch::harm);
@@ -175,21 +186,23 @@ class Finder {
     const PostId from = sections_[stretch.first].before;
     const PostId to = sections_[stretch.last].beyond;
     const std::string_view up_to = stretch.first == stretch.last ? "" : "up to ";
+    const Toll& toll = stretch.toll;
     std::vector<std::string> losses;
     std::string remedy = way_round(stretch);
     if (outcome.no_quorum_left) {
       losses.push_back(fmt::format("neither side would keep a quorum, so all {} would go into holdover",
                                    devices_text(harm.quorum.size())));
-    } else if (!harm.quorum.empty()) {
-      losses.push_back(fmt::format("{}{} would lose the quorum", up_to, devices_text(harm.quorum.size())));
+    } else if (toll.quorum > 0) {
+      losses.push_back(fmt::format("{}{} would lose the quorum", up_to, devices_text(toll.quorum)));
     }
-    if (!harm.tightness.empty()) {
+    if (toll.tightness > 0) {
       losses.push_back(fmt::format("the way round is so long that {}{} would be wider than {} us", up_to,
-                                   devices_text(harm.tightness.size()), mesh_.within_us));
+                                   devices_text(toll.tightness), mesh_.within_us));
     }
-    if (!harm.archive.empty()) {
+    if (toll.archive > 0)
       losses.push_back(
-          fmt::format("{}{} would have no way to an archive", up_to, devices_text(harm.archive.size())));
+          fmt::format("{}{} would have no way to an archive", up_to, devices_text(toll.archive)));
+    if (!harm.archive.empty()) {
       remedy += fmt::format("; for the records, a gateway at {} will do, if its cable takes another way",
                             text(harm.archive.back()));
     }

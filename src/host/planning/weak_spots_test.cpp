@@ -41,6 +41,15 @@ TEST(WeakSpots, TheWorstFallIsExactlyWhereNeitherSideHasAQuorum) {
   EXPECT_THAT(worst.remedy, HasSubstr("a gateway at 92"));
 }
 
+TEST(WeakSpots, UpToMeansTheMostAnywhereInTheStretch) {
+  // A fall at the mouth cuts most off from the archive, and one before the eleventh voter from the quorum.
+  const std::vector<WeakSpot> falls = rows_of(tunnel(93, 4), "fall");
+  const auto first = std::ranges::find(falls, 30U, &WeakSpot::to);
+  ASSERT_NE(first, falls.end());
+  EXPECT_EQ(first->what,
+            "up to 30 devices would lose the quorum; up to 92 devices would have no way to an archive");
+}
+
 TEST(WeakSpots, ALargeMineIsTriedOnceInEachHop) {
   const WeakSpot worst = rows_of(tunnel(3'100, 4), "fall").at(0);
   EXPECT_NEAR(worst.from, 1'000, 5);
