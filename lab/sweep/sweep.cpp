@@ -117,27 +117,28 @@ TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
       const check::Violations violations = check::check_promises(index);
       for (const auto& [breach, tally] : violations.by_kind()) {
         if (breach.name == check::kNotClear.name) result.late_stamps = tally.count;
+        if (breach.name == check::kStuck.name) result.stuck_stamps = tally.count;
         if (trial.excess != Excess::none && tally.last_ns < from_ns) continue;
         result.failures.push_back(line_for(breach, tally, index));
       }
     }
     // A longer calm may mend a mine, but takes back no broken promise. Late stamps must hide no other fault.
-    if (trial.excess == Excess::none ? mended || result.violations > result.late_stamps
-                                     : result.failures.empty())
+    if (trial.excess == Excess::none ? mended || result.broke_more_than_deadlines() : result.failures.empty())
       break;
   }
   return result;
+}
+
+bool is_lateness(const std::string& failure) {
+  return failure.starts_with(check::kNotClear.name) || failure.starts_with(check::kStuck.name);
 }
 
 }  // namespace
 
 TrialResult run_trial(const Trial& trial, const CoreFactory& cores) {
   TrialResult result = run_until_mended(trial, cores);
-  const auto is_lateness = [](const std::string& failure) {
-    return failure.starts_with(check::kNotClear.name);
-  };
   if (std::ranges::all_of(result.failures, is_lateness) || !result.time_lost ||
-      result.violations > result.late_stamps)
+      result.broke_more_than_deadlines())
     return result;
   result.trial.add_new_era(kSecondsToNewEra);
   return run_until_mended(result.trial, cores);
@@ -146,9 +147,6 @@ TrialResult run_trial(const Trial& trial, const CoreFactory& cores) {
 bool shows_only_a_backlog(const TrialResult& result) {
   constexpr std::uint64_t kMostBreaches = 2500;
   const Scenario scenario = parse_scenario(result.trial.toml(result.calm_s), result.trial.layout_csv);
-  const auto is_lateness = [](const std::string& failure) {
-    return failure.starts_with(check::kNotClear.name) || failure.starts_with(check::kStuck.name);
-  };
   const bool is_busy =
       scenario.stamps_per_s > 1.5 * std::sqrt(scenario.radio.channels) * std::pow(1 - scenario.radio.loss, 4);
   return scenario.radio.bit_rate < 1'000'000 && is_busy && !result.failures.empty() &&

@@ -18,10 +18,13 @@ struct TrialResult {
   double calm_s = 0;                  ///< ...and after this much calm.
   std::uint64_t answers = 0;
   std::uint64_t stamps = 0;
-  std::uint64_t violations = 0;   ///< An excess may cause some, until the calm's last seconds.
-  bool time_lost = false;         ///< Only a new era is sure to mend the mine.
-  bool flagged = false;           ///< Some device raised a flag.
-  std::uint64_t late_stamps = 0;  ///< Those of the violations that are `not_clear`.
+  std::uint64_t violations = 0;    ///< An excess may cause some, until the calm's last seconds.
+  bool time_lost = false;          ///< Only a new era is sure to mend the mine.
+  bool flagged = false;            ///< Some device raised a flag.
+  std::uint64_t late_stamps = 0;   ///< Those of the violations that are `not_clear`...
+  std::uint64_t stuck_stamps = 0;  ///< ...and `stuck`.
+
+  [[nodiscard]] bool broke_more_than_deadlines() const { return violations > late_stamps + stuck_stamps; }
 };
 
 /// A trial fails if a promise is broken, or if the mine has not mended by the end of the calm: one group,
