@@ -35,14 +35,14 @@ def case(folder: Path) -> None:
         time.sleep(0.002)
     print(f"the faulty device sent each neighbour {radio.sent // len(NEAR) // 1000} kB")
     time.sleep(60)
-    before, began, widest = cpu_s(mine, 5), time.monotonic(), 0
+    before, began, widest = {number: cpu_s(mine, number) for number in NEAR}, time.monotonic(), 0
     for _ in range(20):
         time.sleep(1)
         widest = max(widest, *(mine.client(number).now().interval.half_width_ns for number in sound))
-    share = (cpu_s(mine, 5) - before) / (time.monotonic() - began)
+    share = max(cpu_s(mine, number) - before[number] for number in NEAR) / (time.monotonic() - began)
     began = time.monotonic()
     mine.stamp(5, "reading")
-    said = (f"a minute after the last frame, a sound neighbour uses {share:.0%} of a core, a stamp takes "
+    said = (f"a minute after the last frame, the busiest neighbour uses {share:.0%} of a core, a stamp takes "
             f"{time.monotonic() - began:.3f} s, and the widest half-width is {widest // 1000} us")
     print(said)
     require(share < 0.35, said)

@@ -389,8 +389,9 @@ void Ledger::run() {
                            !(state.urgent & state.entrusted).empty();
     if (absence.lost) continue;
     absence.lost = diskless || has_alarm || is_gone(log.device, silence);
+    if (!absence.lost) continue;
     for (const auto& [each, its] : store_.logs_of(log.device)) {
-      if (absence.lost && !its.entrusted.empty()) events_.on_issuer_lost(each);
+      if (!its.entrusted.empty()) events_.on_issuer_lost(each);
     }
   }
   std::erase_if(dated_, [&](const auto& one) { return duty_to(one.first) == Duty::holder; });
