@@ -112,7 +112,7 @@ class Follower {
   /// Until its reader has gone.
   [[noreturn]] void follow() {
     begin_judging();
-    if (position_.after != archive_.snapshot()->cursor()) judging_.wait_for(kWaitForVerdicts);
+    if (has_events_to_tell()) judging_.wait_for(kWaitForVerdicts);
     for (pollfd reader{.fd = STDOUT_FILENO}; reader.revents == 0; poll(&reader, 1, kLookEveryMs)) {
       const bool is_done =
           judging_.valid() && judging_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
@@ -130,6 +130,16 @@ class Follower {
   }
 
  private:
+  /// Trails and heads keep arriving after the last event, and are no reason to hold up the next.
+  [[nodiscard]] bool has_events_to_tell() const {
+    for (Position at = position_;;) {
+      const Batch batch = read_batch(archive_, at.after, threads_, *covers_);
+      if (batch.stamps.size() > at.within.count) return true;
+      if (batch.end == at.after) return false;
+      at = {batch.end};
+    }
+  }
+
   void refresh() {
     has_new_sources_ = archive_.refresh() || has_new_sources_;
     covers_ = std::make_unique<inquiry::CoverBook>(archive_);
