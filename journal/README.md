@@ -16,11 +16,12 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [A fault that no link shows](time/a-fault-that-no-link-shows.md) | No baseline outlives a minute, and older bounds widen by the slip, which cured all 11 failing cases of 40 for up to 4% of width. | Stands. |
 | [A fresh look at the bound](time/a-fresh-look-at-the-bound.md) | Holding the proof against the code found six gaps that the sweep had missed, and all were closed. | Stands. |
 | [A review of the design](time/design-review.md) | A review found about a dozen pieces of logic written twice or misplaced, and left the judges' copies apart on purpose. | Stands. |
-| [A successor carries on](time/a-successor-carries-on.md) | A successor that fits one beacon, and a council of nine that ends the old lease, should make a mine tight about 20 s after it loses its datum. | Not in the product. It was [built and measured once](time/what-forks-gave.md), and that code was lost. The models and the evidence's fields remain. |
+| [A successor carries on](time/a-successor-carries-on.md) | A successor that fits one beacon, and a council of nine that ends the old lease, should make a mine tight about 20 s after it loses its datum. | Not in the product. It was [built and measured once](time/what-forks-gave.md), and that code was lost. [The fork alone](time/forks-without-councils.md) is kept as a patch. The models and the evidence's fields remain. |
 | [A vehicle between two liars](time/a-vehicle-between-two-liars.md) | A vehicle takes the third-best edge of five sources, which bears two liars and took its p99 from 97 to 104 µs. | Stands. |
 | [Checking the leases](time/checking-the-leases.md) | Reading found six faults in the leases. Models and random tests found no wrong answer that it had missed, and now guard the rules. | Stands. |
 | [Comparing two stamps through the links between them](time/pairs.md) | A survey from one issuer through the logged trails bounds a nearby gap to 15 to 49 µs, where intervals give about 300. | Partly replaced: that gap [stands beside the proven one](../docs/pairs.md), and no order rests on it. |
 | [Eras and groups have names of 128 bits](time/naming-timescales.md) | Eras and groups are compared by names of 128 bits, which a record's roster and charter give with no new field. | Stands. |
+| [Forks without councils](time/forks-without-councils.md) | A fork gathers a plain road of 50 hops in 13 to 17 s, for 19. But it was worse than today's successor in a sealed part with aftershocks, where 44% of stamps were tight for 54%, and at 20% loss. So it was left out. | Not in the product. The code is [a patch](../experiments/succession/README.md#forks), with its docs, tests and liar. |
 | [Founding by a few rules](time/founding-by-few-rules.md) | Every member of a new datum needs its own cause and takes the middle of its neighbours' times, so no liar chooses the start. | Stands. |
 | [Getting below the second-best rule](time/tips.md) | The best source counts if a second route of two hops bears it out, which took 124 µs to 106 for 5 bytes. | Stands. |
 | [Groups under heavy loss](time/groups-under-heavy-loss.md) | Prompt lines and votes in convoy keep a lease at 25% loss, at 338 to 375 µs against a goal of 330. | Partly replaced: [budgets](air/budgets-for-late-traffic.md) limit the doubling of votes. |

@@ -2,7 +2,7 @@
 
 A successor that fits one beacon, and a council of nine that ends the old lease, should make a mine tight about 20 s after it loses its datum.
 
-**Status:** Not in the product. It was [built and measured once](what-forks-gave.md), and that code was lost. The models and the evidence's fields remain.
+**Status:** Not in the product. It was [built and measured once](what-forks-gave.md), and that code was lost. [The fork alone](forks-without-councils.md) is kept as a patch. The models and the evidence's fields remain.
 
 When two of a datum's four members die, the mine is wide for over a minute. We designed a succession that should take about 9 s for group intervals and 20 s for mine-wide ones. The successor is a *fork*, whose whole charter fits in 27 bytes of one beacon. A *council* of nine devices then ends the old lease early, and the voters grant a new one as usual. It needs no signature and no saved state. It is model-checked. This page has the design and its estimates, and [another](what-forks-gave.md) has what a build of it gave.
 
