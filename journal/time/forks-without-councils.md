@@ -59,8 +59,7 @@ Speaking out of turn on joining, as for other groups, changed nothing on seed 11
 
 - Unit tests of each rule of acceptance, the notice and the trail pass.
 - A seeded case passes, on four seeds. It has the liar `forge_a_fork` in each neighbourhood, a shock, two dead members and one that restarts.
-- Both verifiers, unchanged, accept stamps that were made under a fork.
-- Sixteen real processes founded and joined a fork, with the form before the last two changes, and broke no promise. In one other run they founded an ordinary successor, and we did not find why.
+- Sixteen real processes founded and joined a fork, with the form before the last two changes, and broke no promise. Both verifiers, unchanged, accept all 34 stamps that they made under it. In one other run they founded an ordinary successor, and we did not find why.
 
 These are only argued:
 
@@ -71,6 +70,6 @@ These are only argued:
 ## What is left
 
 1. Find why the sealed mine stays wide, and why the founding failed at 20% loss.
-2. Run the simulated tests and the linter. Neither has been run on the patch.
+2. Run the simulated tests and the linter. Neither has been run on the patch, and it has not been built whole on its commit. Make its seeded case require that a fork was founded, and that a record of one reached each verifier.
 3. Run the fuzzer, whose target for the notice has only been compiled, and trace a fork's stamp in an inquiry.
 4. Measure a hand-over from a fork. It shares no ruler with its heir, so beacons must carry both groups' claims.
