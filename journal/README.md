@@ -83,6 +83,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
+| [A backlog among restarts](records/a-backlog-among-restarts.md) | Restarts stall a backlog because the mine then seeks its lease, and records stand back for that. Three ways to keep them moving gained nothing, so R1910 is open. | Stands. |
 | [A cut of 96 hours](records/a-cut-of-96-hours.md) | Two neighbours with disks of 16 GiB now hold ten stamps a second for 180 hours, where they held 39, and more neighbours fill together. Flash writes still creep, and a daemon still writes 65 to 85 times what it stores for a lone stamp. | Stands. |
 | [A lifeline for alarms](records/a-lifeline-for-alarms.md) | An alarm calls for any gateway that works, and crosses 70 hops in at most 26 s where it took minutes. | Stands. |
 | [A long life for the log](records/a-long-life-for-the-log.md) | A property test takes eight logs through 25 faults in turn, and found three bugs. | Partly replaced: a key [may now have two stamps](records/a-retry-key-names-an-event.md). |
