@@ -465,6 +465,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 
 - [A backlog starves the time](service/backlog-starves-the-time.md)
 - [A room on a thin tunnel splits the mine](service/room-on-a-thin-tunnel-splits-the-mine.md)
+- [A silent issuer's many starts cost their square](service/many-starts-cost-their-square.md)
 - [A small mine had no time for three minutes after a new era](service/new-era-gives-no-time.md)
 - [A thin datum doubles every vote](service/thin-datum-doubles-every-vote.md)
 - [Alarms waited for others' reading](service/alarms-waited-at-the-archive.md)

@@ -23,3 +23,9 @@ A consumer waits a second for the index of tries, and then makes its own. Whiche
 ## Cost
 
 A consumer that makes its own index reads the archive through.
+
+## A follower that had nothing to tell
+
+`keyed_alarm_waits_for_the_whole_archive.py` later failed twice, at 2.8 and 2.6 s. We first blamed the host's load, and gave the case a higher priority, which changed nothing.
+
+A follower waited up to 10 s at its start for the first judgement, if the archive had any item past its cursor. Trails arrive all the time, so it nearly always had. A million readings take 4 s of processor to judge, and the case leaves 5. The follower now waits only if it has an event to tell. On that archive it reaches its loop in 55 ms, against 2.9 s.
