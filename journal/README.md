@@ -227,7 +227,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Testing a bound that the emulated mine never strains](lab/testing-the-bound.md) | Each step of the bound is tested on clocks at their ratings, which caught 11 of 13 planted faults and now catches all. | Stands. |
 | [The baseline](lab/baseline.md) | The first whole run of 161 processes had a half-width of 70 µs and a stamp wait of 34 ms. | A measurement of its day. |
 | [The checker's capacity is what a gateway takes](lab/the-checkers-capacity.md) | The checker now excuses a late stamp only past 11 × √channels × (1 − loss)⁴ stamps a second within five hops, where the factor was 1.5. No shipped accident is over that, so all their late stamps count. Eleven simulated cases and four trials of the sweep showed more, and each now has a bound under an open bug. | Stands. |
-| [The figures of 0.7](lab/figures-of-0.7.md) | Far more stamps get clear of a fall in time than in 0.6, but the time recovers no sooner, and stamps wait longer while the mine regroups. | A measurement of its day. |
+| [The figures of 0.7](lab/figures-of-0.7.md) | Far more stamps get clear of a fall in time than in 0.6, but the time recovers no sooner, stamps wait longer while the mine regroups, and a large mine draws 5% more current. | A measurement of its day. |
 | [The formats of 0.7, planned together](lab/formats-of-0.7.md) | Each format changes once for 0.7. The fixes of losses and wrong answers only add to formats, and the one break of the radio is kept for the datum's succession, the vehicles and the smaller records, which go in together. | Stands. |
 | [The goals of a mine of processes](lab/goals-of-processes.md) | Goals for processes are fixed at 0.45% of a core and 35 ms, as limits that followed the run let a slower product pass. | Stands. |
 | [The obvious protocols, on the same world](lab/naive-protocols.md) | Four simpler protocols all break the promises in the same emulated mines. | Stands. |

@@ -1,6 +1,6 @@
 # The figures of 0.7
 
-Far more stamps get clear of a fall in time than in 0.6, but the time recovers no sooner, and stamps wait longer while the mine regroups.
+Far more stamps get clear of a fall in time than in 0.6, but the time recovers no sooner, stamps wait longer while the mine regroups, and a large mine draws 5% more current.
 
 **Status:** A measurement of its day.
 
@@ -72,6 +72,24 @@ These are seconds to the first round of `timeline.csv` from which 99% of all dev
 | a first start of `working-district`, until 99% are first tight | 48, 60, 57 | 55, 55, 57 |
 
 After the accident, 99% of all devices were never tight mine-wide again, on either commit. That count includes any that the fall cuts off. The side with the quorum was not read out, so the manual keeps that figure of 0.5.
+
+## The working mine, as processes
+
+`working-mine.toml` was cut to 175 s and settled from 115, with the feeds lost at 100 s and the blast at 155. The seeds were 41041 to 41043. No run broke a promise, and every stamp was issued. In their first minute, devices of both commits were up to 9 s behind.
+
+| | 0.6 | 0.7 |
+| --- | --- | --- |
+| half-width, µs | 224, 217, 206 | 232, 216, 199 |
+| the same in the group | 146, 144, 142 | 148, 140, 142 |
+| until 99% are tight, s | 60, 62, 65 | 65, 60, 65 |
+| wait for a stamp, s | 1.33, 1.28, 1.35 | 1.29, 1.37, 1.28 |
+| the same in the blast | 2.60, 2.45, 2.44 | 2.42, 2.36, 2.48 |
+| wait to reach an archive, s | 18.8, 18.9, 18.2 | 17.1, 16.4, 17.3 |
+| median current, mA | 0.791, 0.797, 0.795 | 0.833, 0.830, 0.830 |
+| its 99th percentile | 1.81, 1.76, 1.77 | 1.87, 1.91, 1.83 |
+| processor of the median process, % of a core | 0.172, 0.174, 0.177 | 0.186, 0.196, 0.183 |
+
+So the calm wait is no shorter, and the current is 4 to 5% higher on every seed. Both commits are far wider here than in [0.6's runs of 330 s](what-the-fixes-of-0.6-cost.md). The likely cause is that the feeds are lost so soon after the start, but that was not traced. The runs were too short to give the wait to be clear of a fall.
 
 ## On mains, as processes
 
