@@ -47,7 +47,7 @@ class Bookkeeper {
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   CatchUp catch_up{context, store, restorer, network.surroundings};
   KeyBook keys{context, store};
-  TryFinder finder{context, store, keys, catch_up};
+  TryFinder finder{context, store, keys, restorer, catch_up};
   Pruner pruner{context, store, archives, archive_watch, keys};
   Holder holder{
       context,

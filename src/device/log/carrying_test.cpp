@@ -245,6 +245,26 @@ TEST(Alarm, ReachesTheOtherGatewayInSecondsIfTheNearerOrTheWayToItHasJustBeenLos
   }
 }
 
+TEST(Alarm, ThatOneArchiveHasGoesOnlyNowAndThenToALostGatewayThatACallOnceFound) {
+  for (const Nanos lost_for : {10 * kSecond, 30 * kSecond, 50 * kSecond, 70 * kSecond}) {
+    LogMesh mesh(14, 1, {0, 13}, 2);
+    mesh.run(50 * kSecond);
+    mesh.stop(0);
+    mesh.nodes[13].refuses = 5;
+    mesh.alarm(5);
+    mesh.run(10 * kSecond);
+    mesh.stop(13);
+    mesh.run(lost_for);
+    mesh.start(0);
+    mesh.sent.clear();
+    mesh.run(kClearWithin);
+    const auto is_its_alarm = [](const auto& one) {
+      return one.first == 5 && one.second.priority == Priority::alarms;
+    };
+    EXPECT_LT(std::ranges::count_if(mesh.sent, is_its_alarm), 20) << lost_for;
+  }
+}
+
 TEST(Alarm, RestartsDoNotRefillItsRation) {
   LogMesh mesh(3);
   for (const Nanos ration : {kUrgentAtOnce, kUrgentAfterARestart, kUrgentAfterARestart}) {

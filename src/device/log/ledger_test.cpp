@@ -65,6 +65,43 @@ TEST(OldWord, OfAGatewayThatIsOnlyHeardOfByCableLastsWhileTheCableDoes) {
   EXPECT_EQ(mesh.report(3).exposed, 1U);
 }
 
+// No far copy is possible on this side of the cut. A gateway with much to make up takes a while over it.
+TEST(OneArchivesWord, IsSoonJoinedByThatOfAnotherWhichTheCableHasFilled) {
+  LogMesh mesh(26, 1, {0, 7}, 3);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 8) != (b < 8); };
+  mesh.stop(0);
+  mesh.run(2 * kClearWithin);
+  const StampResult issued = mesh.await(mesh.stamp(5));
+  mesh.run(kClearWithin / 2);
+  mesh.nodes[0].refuses = 5;
+  mesh.start(0);
+  mesh.run(kClearWithin);
+  ASSERT_EQ(mesh.report(5).exposed, 1U);
+  ASSERT_FALSE(is_really_clear(mesh, issued));
+  mesh.nodes[0].archive = mesh.nodes[7].archive;
+  mesh.nodes[0].tallies = mesh.nodes[7].tallies;
+  mesh.run(kClearWithin);
+  EXPECT_EQ(mesh.report(5).exposed, 0U);
+}
+
+// With one gateway, a far copy of what its archive has rests for many times as long as the last one queued.
+TEST(FarDebt, OfArchivedStampsIsPaidSoonAfterSlowAirHasCleared) {
+  LogMesh mesh(30, 1, {0}, 3);
+  mesh.survey();
+  mesh.run(kClearWithin);
+  const auto set_relays = [&](Nanos byte_time) {
+    for (DeviceId device = 10; device < 20; ++device) mesh.nodes[device].air.byte_time = byte_time;
+  };
+  set_relays(kMillisecond / 2);
+  mesh.stamp_many(2, 10);
+  mesh.run(kClearWithin / 2);
+  set_relays(kMicrosecond);
+  mesh.stamp_many(2, 100);
+  ASSERT_GT(mesh.report(2).exposed, 0U);
+  mesh.run(2 * kClearWithin);
+  EXPECT_EQ(mesh.report(2).exposed, 0U);
+}
+
 TEST(FarDebt, OfAWholeHistoryHoldsUpNoNewStamp) {
   for (const Nanos age : {Nanos{0}, 5 * kClearWithin}) {
     LogMesh mesh(26, 1, {0, 1}, 3);

@@ -472,6 +472,22 @@ TEST(RetryKey, ThatWaitsForASlowRestoreHoldsUpNoAlarm) {
   EXPECT_EQ(mesh.results[mesh.last_ticket].copies, 3);
 }
 
+TEST(RetryKey, IsFoundThoughABacklogLeavesNoSpareAir) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 200, true);
+  mesh.nodes[0].on_packet = [](Bytes& message) {
+    Reader in(message);
+    return net::read_packet(in).priority < Priority::exposed;
+  };
+  for (LogMesh::Node& node : mesh.nodes) node.air.byte_time = 200 * kMicrosecond;
+  mesh.wipe(0);
+  while (!mesh.report(0).head_confirmed) mesh.run(kMillisecond);
+  ASSERT_LT(mesh.report(0).restored, 100U);
+  const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
+  mesh.run(kClearWithin);
+  EXPECT_EQ(mesh.results[retry].id, issued[0].id);
+}
+
 // Crowded sleepers return two entries a second at best.
 TEST(RetryKey, DISABLED_IsFoundInALogThatTakesMinutesToComeBack) {
   LogMesh mesh(4);

@@ -42,8 +42,12 @@ void AlarmTurns::wait_only_for(const RangeSet& places) {
   }
 }
 
+// One that a call has found may be out of reach, and lack them still. Its turn must run out.
 void AlarmTurns::on_all_taken() {
-  std::erase_if(gateways_, [](const auto& one) { return one.second.way != Way::only_to_show; });
+  std::erase_if(gateways_, [](const auto& one) {
+    const Gateway& gateway = one.second;
+    return gateway.way == Way::in_turn || (gateway.way == Way::by_lifeline && gateway.sent.empty());
+  });
 }
 
 std::optional<AlarmTurns::Turn> AlarmTurns::next(const LogState& state, const RangeSet& places,

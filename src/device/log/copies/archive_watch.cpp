@@ -13,6 +13,8 @@ constexpr std::size_t kMaxEditions = 64;
 constexpr Nanos kReviewsAtOnce = 4;
 constexpr Nanos kNoHurry = 300 * kSecond;
 constexpr Nanos kLookEvery = 3 * kSecond;
+/// By then a far copy has usually made the question needless.
+constexpr Nanos kCablesChance = kClearWithin / 2;
 /// Behind so many entries, each checkpoint goes at once.
 constexpr Seq kWorthACheckpoint = 64;
 
@@ -31,6 +33,7 @@ void ArchiveWatch::review(const LogId& log) {
 void ArchiveWatch::review_all() {
   review_at_ = context_.now + kReviewEvery;
   rounds_since_review_ = 0;
+  lone_.clear();
   store_.forget_thin_copies();
   std::erase_if(watched_, [&](const auto& one) {
     return one.second.survey == Watched::Survey::done && !store_.logs().contains(one.first);
@@ -60,6 +63,24 @@ bool ArchiveWatch::note_edition(const net::Advert& advert) {
   return true;
 }
 
+// Gateways make up each other's losses, and tell no device. Each question waits twice as long as the last.
+bool ArchiveWatch::may_have_been_passed_on(const LogId& log) {
+  const bool can_be = log.stream == Stream::stamps && context_.has_two_gateways();
+  const LogState& state = store_.state(log);
+  RangeSet lone = can_be ? (state.archived() & state.stored) - at_the_surface(state, kLongAgo) : RangeSet();
+  if (!lone.empty()) lone = lone & ledger_.assess(log).unproven;
+  if (lone.empty()) {
+    lone_.erase(log);
+    return false;
+  }
+  const Lone fresh{lone.first(), context_.now, context_.now + kCablesChance};
+  Lone& oldest = lone_.try_emplace(log, fresh).first->second;
+  if (oldest.seq != fresh.seq) oldest = fresh;
+  if (context_.now < oldest.ask_at) return false;
+  oldest.ask_at = context_.now + (context_.now - oldest.since);
+  return true;
+}
+
 void ArchiveWatch::review_lapsed() {
   if (context_.now < lapsed_at_) return;
   lapsed_at_ = context_.now + kLookEvery;
@@ -73,7 +94,7 @@ void ArchiveWatch::review_lapsed() {
       if (Watched& watched = watched_[log]; watched.survey == Watched::Survey::done) review(log);
       look_at_ = context_.now;
     }
-    if (archives_.is_crowded() || !ledger_.needs_inventory(log)) continue;
+    if (archives_.is_crowded() || !(ledger_.needs_inventory(log) || may_have_been_passed_on(log))) continue;
     if (Watched& watched = watched_[log]; watched.survey == Watched::Survey::done) review(log);
     look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
   }

@@ -58,6 +58,12 @@ class ArchiveWatch {
     Uptime refused_until;
     Uptime asked = kLongAgo;  ///< For a client.
   };
+  /// The oldest entry of a log that is exposed on one archive's word.
+  struct Lone {
+    Seq seq = 0;
+    Uptime since;
+    Uptime ask_at;
+  };
   /// What was last heard of a gateway.
   struct Heard {
     std::uint16_t edition = 0;
@@ -69,6 +75,8 @@ class ArchiveWatch {
   /// True if the gateway is new, or its archive may have changed.
   bool note_edition(const net::Advert& advert);
   void review_lapsed();
+  /// Whether it is time to ask if the cable has put such entries in a second archive.
+  bool may_have_been_passed_on(const LogId& log);
   /// Where nobody has supplied a damaged copy, the archives may show that it is not needed.
   void adopt_damaged();
   void adopt_missing(const net::Missing& missing);
@@ -82,6 +90,7 @@ class ArchiveWatch {
   Ledger& ledger_;
   std::function<void(const LogId&)> on_surveyed_;
   std::map<LogId, Watched> watched_;
+  std::map<LogId, Lone> lone_;
   std::set<LogId> to_adopt_;  ///< These wait for a place among the watched.
   std::map<DeviceId, Heard> editions_;
   std::set<LogId> damaged_;  ///< At the last look.

@@ -49,6 +49,7 @@ void FarHolders::send(Replicator::Job job, std::optional<DeviceId> inward, std::
   replicator_.start(std::move(job), [this, log, heading = std::move(leg->heading),
                                      done = std::move(done)](const Replicator::Outcome& outcome) {
     progress_.on_ended();
+    last_trip_ = outcome.round_trip;
     const Statement* said = conclude(heading, outcome);
     if (said != nullptr && note(log, heading, *said, outcome.sent)) {
       progress_.on_answer(context_.now);
@@ -99,7 +100,8 @@ bool FarHolders::note(const LogId& log, const net::Heading& heading, const State
 
 // Finding each sleeper awake takes about twice as long again as the hop itself.
 Nanos FarHolders::queued() const {
-  return std::max<Nanos>(0, progress_.round_trip() - 3 * kUsualHops * replicator_.calm_hop());
+  const Nanos trip = last_trip_ > 0 ? last_trip_ : progress_.round_trip();
+  return std::max<Nanos>(0, trip - 3 * kUsualHops * replicator_.calm_hop());
 }
 
 void FarHolders::scout(const net::Heading& heading, bool asks_for_lists) {

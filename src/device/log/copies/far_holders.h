@@ -54,7 +54,8 @@ class FarHolders {
   Ledger& ledger_;
   std::function<void()> on_ended_;
   Progress progress_;
-  int explored_ = 0;  ///< Ways tried since the last opening, or since entries last got clear.
+  Nanos last_trip_ = 0;  ///< Of the last batch, or 0 if that is not known.
+  int explored_ = 0;     ///< Ways tried since the last opening, or since entries last got clear.
   Uptime explored_at_;
   Uptime look_at_;
   Deadline fetch_at_ = Uptime{};  ///< Not set while lists are being fetched.

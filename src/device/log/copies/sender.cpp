@@ -308,6 +308,9 @@ Replicator::Job Sender::job_for(const CopyRule& rule, const Debt& debt, std::siz
 }
 
 void Sender::pay_far(const CopyRule& rule, const Debt& debt) {
+  // A rest that was earned on crowded air does not long outlast that.
+  if (rule.rest_per_wait > 0 && spare_air_at_.is_set() && terrain().spare)
+    spare_air_at_.no_later_than(context_.now + kClearWithin);
   if (rule.rest_per_wait > 0 && !spare_air_at_.due(context_.now))
     return look_at_.no_later_than(spare_air_at_);
   const std::size_t bytes = allowed(far_.progress(), Way::away, rule.priority);

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kMaxSources = 256;
 constexpr Seq kFetchedInOrder = 64;
+/// Clients retry the newest, and a long log must not keep others' exposed entries waiting.
+constexpr std::uint64_t kMostInAHurry = 256;
 constexpr Nanos kHeldUpAfter = 2 * kSecond;
 
 }  // namespace
@@ -167,8 +169,9 @@ void Restorer::run() {
     span.first = std::max(span.first, (span.end - 1) / kFetchedInOrder * kFetchedInOrder);
   span.end = std::min(span.end, span.first + kMaxSpan);
   fetching_ = 1;
+  const bool is_awaited = context_.now < awaited_until_ && restored_ < kMostInAHurry;
   replicator_.start({.heading = net::Heading::to(task->holder),
-                     .priority = context_.head_confirmed ? Priority::bulk : Priority::stamps,
+                     .priority = context_.head_confirmed && !is_awaited ? Priority::bulk : Priority::stamps,
                      .log = task->log,
                      .request = {.span = span},
                      .patience = (2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes()))

@@ -22,6 +22,8 @@ class Restorer {
   [[nodiscard]] bool is_behind(DeviceId holder) const;
   /// Asks the neighbours in turn for the lost entries of any log.
   void repair(const LogId& log);
+  /// A client waits to learn if its retry key is among the entries, which until then go ahead of any backlog.
+  void hurry(Uptime until) { awaited_until_ = std::max(awaited_until_, until); }
   void run();
   [[nodiscard]] Deadline next_timer() const { return tasks_.empty() || fetching_ > 0 ? Deadline() : due_; }
 
@@ -75,6 +77,7 @@ class Restorer {
   std::map<DeviceId, Source> sources_;
   std::size_t fetching_ = 0;  ///< A request that is out, and then the writes of its entries.
   Uptime due_;
+  Uptime awaited_until_;
   std::uint64_t restored_ = 0;
   Uptime last_restored_at_;
   Nanos took_ = 0;  ///< From the first to the last.

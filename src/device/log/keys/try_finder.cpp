@@ -137,6 +137,7 @@ void TryFinder::on_miss(Search search, bool met_damage) {
   if (context_.now >= search.give_up_at || search.began < cut_off_ ||
       (search.settled && is_settled() && !may_mend))
     return search.found(std::nullopt, met_damage || may_have_missed());
+  restorer_.hurry(context_.now + 2 * kLookAgainAfter);
   waiting_.push_back(std::move(search));
   look_at_.no_later_than(context_.now + kPollEvery);
 }

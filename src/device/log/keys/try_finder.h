@@ -29,8 +29,8 @@ class TryFinder {
   /// Clients repeat a request until it is answered, so retries come this soon after a loss.
   static constexpr Nanos kRetriesWithin = 3600 * kSecond;
 
-  TryFinder(Context& context, LogStore& store, KeyBook& keys, const CatchUp& catch_up)
-      : context_(context), store_(store), keys_(keys), catch_up_(catch_up) {}
+  TryFinder(Context& context, LogStore& store, KeyBook& keys, Restorer& restorer, const CatchUp& catch_up)
+      : context_(context), store_(store), keys_(keys), restorer_(restorer), catch_up_(catch_up) {}
 
   /// Once the store is open.
   void open();
@@ -74,6 +74,7 @@ class TryFinder {
   Context& context_;
   LogStore& store_;
   KeyBook& keys_;
+  Restorer& restorer_;
   const CatchUp& catch_up_;
   std::list<Search> waiting_;
   Deadline look_at_;
