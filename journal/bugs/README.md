@@ -313,12 +313,14 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Holders forgot that a stamp was exposed again](records/holder-forgets-a-relapse.md)
 - [Holders that kept pausing held a lost issuer's alarm up](records/pausing-holders-hold-an-alarm-up.md)
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
+- [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
 - [Nothing proved who sent a request](records/nothing-proves-who-sent-a-request.md)
 - [O191: Liars spoiled an alarm's call for a gateway](records/o191-liars-spoil-a-call.md)
 - [O192: Records turned slowly to a far gateway](records/o192-slow-turn-to-a-far-gateway.md)
 - [O801: A mended holder was still called full](records/o801-mended-holder-is-called-full.md)
 - [Old adverts led alarms to gateways that were off](records/old-adverts-stop-alarms.md)
+- [One alarm flooded the way to a lost gateway](records/alarm-floods-a-lost-gateway.md)
 - [One bad sector made an archive forget what it had retired](records/bad-list-of-a-retired-segment.md)
 - [One gateway's word ended the holders' duty, hid exposure and made a stamp clear](records/one-gateways-word-ends-the-duty.md)
 - [One lost journal entry left the mine unhealthy for good](records/lost-journal-entry-stays-damaged.md)
@@ -444,6 +446,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Retiring a buried device stranded its stamps](records/retired-issuers-stamps-stay-exposed.md)
 - [Rot in a backup or on a shelf went unseen, or cost the whole file](records/rot-in-a-backup-or-on-a-shelf.md)
 - [Signing the survey made a near copy clear](records/survey-makes-a-near-copy-clear.md)
+- [Stamps that both archives had were reported as exposed for minutes](records/second-archive-is-asked-late.md)
 - [Stamps that only holders had stayed out of the archive](records/holders-never-refill-the-archive.md)
 - [The manual's backup emptied itself](records/backup-emptied-itself.md)
 - [The mirror moved past what it had not taken](records/mirror-moved-past-what-it-lacked.md)

@@ -102,6 +102,17 @@ TEST(FarDebt, OfArchivedStampsIsPaidSoonAfterSlowAirHasCleared) {
   EXPECT_EQ(mesh.report(2).exposed, 0U);
 }
 
+TEST(FarDebt, DISABLED_OfArchivedStampsIsPaidInAMinuteOnCrowdedAir) {
+  LogMesh mesh(30, 1, {0}, 3);
+  mesh.survey();
+  mesh.run(kClearWithin);
+  mesh.nodes[2].air.delays.at(static_cast<std::size_t>(Priority::exposed)) = 10 * kSecond;
+  const std::vector<StampResult> issued = mesh.stamp_many(2, 3);
+  mesh.run(kClearWithin);
+  ASSERT_EQ(mesh.archived(0, issued), issued.size());
+  EXPECT_EQ(mesh.report(2).exposed, 0U) << "still on one gateway's word";
+}
+
 TEST(FarDebt, OfAWholeHistoryHoldsUpNoNewStamp) {
   for (const Nanos age : {Nanos{0}, 5 * kClearWithin}) {
     LogMesh mesh(26, 1, {0, 1}, 3);
