@@ -460,6 +460,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V396: A stamp between two power cuts could not be traced](records/v396-stamp-between-two-power-cuts.md)
 - [V900: A power cut that leaves a marker's length is called damage](records/v900-a-markers-length.md)
 - [With no survey, exposure was not reported](records/no-survey-hides-exposure.md)
+- [With one gateway, far copies rested for ten minutes after a storm](records/far-copies-rest-after-a-storm.md)
 - [With three gateways, a failed archive still made stamps clear](records/third-gateway-hides-a-failed-archive.md)
 - [`collect --free` erased an alarm that a gateway was still owed](records/freed-alarm-never-crosses-the-cut.md)
 - [`collect --free` kept an alarm from the surface, and exited 0](records/freed-before-delivery.md)
