@@ -100,10 +100,10 @@ void ArchiveWatch::review_lapsed() {
   }
 }
 
-Uptime ArchiveWatch::ask_now(const LogId& log) {
+Uptime ArchiveWatch::ask_now(const LogId& log, Nanos unless_within) {
   if (archives_.first() == nullptr) return kLongAgo;
   Watched& watched = watched_[log];
-  if (context_.now - watched.asked < Ledger::kArchiveWordIsFresh)
+  if (context_.now - watched.asked < unless_within)
     return watched.survey == Watched::Survey::done ? kLongAgo : watched.asked;
   if (watched.survey == Watched::Survey::done) watched.survey = Watched::Survey::wanted;
   look_at_ = quiet_until_ = context_.now;

@@ -33,7 +33,7 @@ class ArchiveWatch {
   /// This device's copy of another's log is owed to the archives, until it is released.
   void adopt(const LogId& log);
   /// A client waits for their word on an own log. Returns since when they have been asked.
-  Uptime ask_now(const LogId& log);
+  Uptime ask_now(const LogId& log, Nanos unless_within = Ledger::kArchiveWordIsFresh);
   /// Nothing more is owed of it.
   void release(const LogId& log);
   void run();
