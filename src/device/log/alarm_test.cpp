@@ -111,6 +111,78 @@ TEST(WaitingAlarms, AreNotHeldUpByABatchThatNeverArrives) {
   EXPECT_EQ(mesh.archived(0, {alarms.begin() + 20, alarms.end()}), 20U);
 }
 
+/// As if the row had not been saved since, which a long one seldom is.
+class SavedIndex {
+ public:
+  SavedIndex(LogMesh& mesh, DeviceId device) : mesh_(mesh), device_(device), rows_(mesh.nodes[device].disk.read(all())) {}
+  void crash() const {
+    for (const Row& row : rows_) mesh_.nodes[device_].disk.put(row);
+    mesh_.start(device_);
+  }
+
+ private:
+  static KeyRange all() { return keys_under(table_key(Table::index), 100); }
+
+  LogMesh& mesh_;
+  DeviceId device_;
+  std::vector<Row> rows_;
+};
+
+TEST(AfterACrash, AnAlarmThatTheIndexLacksIsStillOne) {
+  for (const bool issuer_is_buried : {false, true}) {
+    TwoEnds mesh(1);
+    mesh.stamp_many(TwoEnds::kSensor, 3);
+    mesh.seal_in();
+    mesh.run(LogMesh::kUntilAllIsWritten);
+    std::vector<SavedIndex> indexes;
+    for (DeviceId device = 2; device < 8; ++device) indexes.emplace_back(mesh, device);
+    const StampResult alarm = raise(mesh, TwoEnds::kSensor);
+    for (const SavedIndex& index : indexes) index.crash();
+    if (issuer_is_buried) mesh.stop(TwoEnds::kSensor);
+    mesh.is_parted = {};
+    mesh.run(kAlarmWithin);
+    EXPECT_EQ(mesh.archived(0, {alarm}) + mesh.archived(TwoEnds::kFar, {alarm}), 2U) << issuer_is_buried;
+  }
+}
+
+TEST(AfterACrash, OnlyTheEntriesThatTheIndexLacksAreReadForTheirKeys) {
+  LogMesh mesh(3);
+  mesh.stamp_many(0, 200, true);
+  const SavedIndex index(mesh, 0);
+  const StampResult last = mesh.await(mesh.stamp(0, LogMesh::nth_key(200)));
+  const std::size_t syncs = mesh.nodes[0].syncs;
+  index.crash();
+  mesh.run(5 * kSecond);
+  EXPECT_LT(mesh.nodes[0].syncs - syncs, 20U);
+  EXPECT_EQ(mesh.await(mesh.stamp(0, LogMesh::nth_key(200))).id, last.id);
+}
+
+TEST(AfterACrash, TheKeysOfThoseEntriesDoNotHideTheLossOfAnOlderOne) {
+  LogMesh mesh(1);
+  const StampResult first = mesh.await(mesh.stamp(0, LogMesh::nth_key(0)));
+  const std::vector<Row> its_key = mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 1));
+  const SavedIndex index(mesh, 0);
+  mesh.await(mesh.stamp(0, LogMesh::nth_key(1)));
+  mesh.nodes[0].disk.rows.erase(memory_key(its_key.at(0).key));
+  index.crash();
+  EXPECT_EQ(mesh.await(mesh.stamp(0, LogMesh::nth_key(0))).id, first.id);
+}
+
+TEST(AfterACrash, AStuckSensorsAlarmsStillGoAheadOfNothing) {
+  LogMesh mesh(4, 1, {0});
+  mesh.nodes[0].cut_off = true;
+  for (int turn = 0; turn < 200; ++turn) raise(mesh, 3, 256);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  mesh.start(3);
+  mesh.sent.clear();
+  mesh.nodes[0].cut_off = false;
+  mesh.run(kClearWithin);
+  std::map<Priority, std::size_t> bytes;
+  for (const auto& [from, parcel] : mesh.sent) bytes[parcel.priority] += from == 3 ? parcel.body.size() : 0;
+  EXPECT_EQ(mesh.nodes[3].log->uplink_report().backlog, 0U);
+  EXPECT_LT(bytes[Priority::alarms], bytes[Priority::exposed] / 4);
+}
+
 TEST(Delivery, AVehicleLearnsOfItInSecondsIfAClientWaits) {
   LogMesh mesh(7, 1, {0, 1}, 3, {6});
   mesh.run(50 * kSecond);

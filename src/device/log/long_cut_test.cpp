@@ -131,6 +131,38 @@ TEST(Room, TheLastOfADevicesOwnDiskIsForItsAlarms) {
   EXPECT_EQ(mesh.await(mesh.stamp(0)).error, "");
 }
 
+TEST(Room, ReadingsLeaveSomeForAlarmsOnADiskThatCopiesHaveFilled) {
+  for (const std::size_t mebibytes : {6U, 24U}) {
+    LogMesh mesh(2);
+    mesh.nodes[1].capacity = mebibytes << 20U;
+    while (mesh.report(1).declined == 0) ASSERT_EQ(stamp_heavily(mesh, 0, 10).error, "");
+    EXPECT_THAT(stamp_heavily(mesh, 1, 100'000).error, testing::HasSubstr("kept for alarms"));
+    for (int i = 0; i < 20; ++i) {
+      ASSERT_EQ(mesh.alarm(0).first.copies, 2) << i;
+      ASSERT_EQ(mesh.alarm(1).first.error, "") << i;
+    }
+  }
+}
+
+TEST(Room, AStuckNeighboursAlarmsLeaveSomeForReadingsAndForOthersAlarms) {
+  LogMesh mesh(3);
+  mesh.nodes[1].capacity = 4 << 20;
+  for (int left = 100'000; left > 0 && mesh.alarm(0).first.copies == 3; --left) mesh.sent.clear();
+  EXPECT_EQ(stamp_heavily(mesh, 1, 20).error, "");
+  EXPECT_EQ(mesh.alarm(2).first.copies, 3);
+}
+
+TEST(Room, AFailingDiskIsCalledFullOnlyIfItHasNone) {
+  for (const std::size_t capacity : {1U, 1U << 30U}) {
+    LogMesh mesh(3);
+    mesh.nodes[1].capacity = capacity;
+    mesh.nodes[1].full = true;
+    EXPECT_EQ(mesh.stamp_many(0, 3).back().copies, 2);
+    EXPECT_EQ(mesh.report(0).full_neighbours.size(), capacity == 1 ? 1U : 0U);
+    EXPECT_EQ(mesh.report(1).declining, capacity == 1);
+  }
+}
+
 TEST(Room, AHolderSaysWhenItWillBeFull) {
   LogMesh mesh(3);
   mesh.nodes[1].limits.bytes_per_issuer = 1'500'000;

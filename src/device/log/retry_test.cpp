@@ -442,6 +442,86 @@ TEST(PossibleRetry, IsSignedForAnHourAfterADiskIsLostThroughAnyRestart) {
   EXPECT_TRUE(marks()) << "with nobody to say that the disk is not old";
 }
 
+/// Every holder erases the log, on the word of a collector that has read only them.
+void free_at_holders(LogMesh& mesh, const StampResult& last) {
+  const StampId id = parse_stamp_id(last.id).value_or(StampId{});
+  const auto collector = static_cast<DeviceId>(mesh.nodes.size());
+  for (LogMesh::Node& node : mesh.nodes) {
+    if (node.device == 0) continue;
+    ASSERT_TRUE(node.log->acknowledge(LogMesh::acknowledgement(id.log, id.seq + 1, collector), node.now()).value);
+  }
+  mesh.run(5 * kSecond);
+}
+
+TEST(PossibleRetry, IsSignedIfHoldersHaveErasedATryThatTheDiskLacks) {
+  for (const bool put_back : {false, true}) {
+    for (const int earlier : {0, 3}) {
+      LogMesh mesh(4);
+      mesh.stamp_many(0, 3);
+      mesh.start(0);
+      mesh.stamp_many(0, earlier);
+      const TestDisk backup = mesh.nodes[0].disk;
+      const StampRequest event{.retry_key = RetryKey{1}, .at_call = true};
+      mesh.nodes[0].full = !put_back;
+      const StampResult first = ask(mesh, event);
+      mesh.run(5 * kSecond);
+      mesh.stop(0);
+      free_at_holders(mesh, first);
+      if (put_back) mesh.nodes[0].disk = backup;
+      mesh.nodes[0].full = false;
+      for (const DeviceId device : {1U, 2U, 3U, 0U}) mesh.start(device);
+      EXPECT_TRUE(is_marked(ask(mesh, event))) << put_back << earlier;
+    }
+  }
+}
+
+TEST(PossibleRetry, IsNotSignedAfterEachStartForTheSameErasedTry) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  mesh.nodes[0].full = true;
+  const StampResult first = mesh.await(mesh.stamp(0));
+  mesh.run(5 * kSecond);
+  mesh.stop(0);
+  free_at_holders(mesh, first);
+  mesh.nodes[0].full = false;
+  mesh.start(0);
+  mesh.run(TryFinder::kRetriesWithin + 300 * kSecond);
+  mesh.start(0);
+  EXPECT_FALSE(is_marked(ask(mesh, {.retry_key = RetryKey{2}, .at_call = true})));
+}
+
+TEST(PossibleRetry, IsNotSignedForErasedEntriesThatTheDiskHas) {
+  LogMesh mesh(3);
+  for (int start = 0; start < 3; ++start) {
+    const StampResult last = ask(mesh, {.retry_key = LogMesh::nth_key(start), .at_call = true});
+    EXPECT_FALSE(is_marked(last));
+    ASSERT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, 1, 3));
+    mesh.run(10 * kSecond);
+    ASSERT_EQ(mesh.disks_with(last), 0);
+    mesh.start(0);
+  }
+  const KeyRange its_logs{log_key(Table::index, {0}), log_key(Table::index, {1}), 10};
+  EXPECT_EQ(mesh.nodes[1].disk.read(its_logs).size(), 1U) << "a holder remembers only the latest";
+}
+
+// A holder that has failed three times is left alone for a while.
+TEST(RetryKey, IsNotSignedAgainWhileItsHoldersAreTooBusyToReturnIt) {
+  LogMesh mesh(3);
+  mesh.stamp_batch(0, 1, 1);
+  mesh.nodes[0].full = true;
+  const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
+  mesh.run(5 * kSecond);
+  mesh.nodes[0].full = false;
+  mesh.nodes[0].on_packet = [](Bytes& message) { return message.size() < 500; };
+  mesh.start(0);
+  const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
+  mesh.run(90 * kSecond);
+  expect_in_doubt(mesh.results[retry]);
+  mesh.nodes[0].on_packet = {};
+  mesh.run(90 * kSecond);
+  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].id, first.id);
+}
+
 TEST(PossibleRetry, IsSignedAtAFirstStartOnlyUntilANeighbourHasAnswered) {
   for (const bool cut_off : {false, true}) {
     LogMesh mesh(4);
@@ -489,16 +569,27 @@ TEST(RetryKey, IsFoundThoughABacklogLeavesNoSpareAir) {
 }
 
 // Crowded sleepers return two entries a second at best.
-TEST(RetryKey, DISABLED_IsFoundInALogThatTakesMinutesToComeBack) {
+TEST(RetryKey, IsFoundInALogThatTakesMinutesToComeBack) {
   LogMesh mesh(4);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 400, true);
   mesh.wipe(0);
   const Nanos began = mesh.now;
-  const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
-  for (; !mesh.results.contains(retry) && mesh.now < began + 300 * kSecond; mesh.run(kMillisecond))
-    mesh.nodes[0].stalled = static_cast<Nanos>(mesh.report(0).restored) * kSecond / 2 > mesh.now - began;
-  ASSERT_TRUE(mesh.results.contains(retry));
-  EXPECT_EQ(mesh.results[retry].id, issued[0].id) << "a second stamp, while a holder is returning the first";
+  const auto ask_slowly = [&](StampRequest request) {
+    request.ticket = ++mesh.last_ticket;
+    request.at = mesh.nodes[0].counter();
+    mesh.nodes[0].log->stamp(request, mesh.nodes[0].now());
+    for (; !mesh.results.contains(request.ticket) && mesh.now < began + 300 * kSecond; mesh.run(kMillisecond))
+      mesh.nodes[0].stalled = static_cast<Nanos>(mesh.report(0).restored) * kSecond / 2 > mesh.now - began;
+    return mesh.results[request.ticket];
+  };
+  const StampRequest retry{.digest = sha256(LogMesh::nth_key(0)), .retry_key = LogMesh::nth_key(0)};
+  StampResult answer = ask_slowly(retry);
+  expect_in_doubt(answer);
+  EXPECT_EQ(ask_slowly({}).error, "") << "with no key";
+  EXPECT_EQ(ask_slowly({.retry_key = LogMesh::nth_key(1000), .boot = mesh.nodes[0].boot}).error, "") << "captured now";
+  EXPECT_EQ(ask_slowly({.retry_key = LogMesh::nth_key(1001), .urgent = true, .at_call = true}).error, "") << "an alarm";
+  while (answer.in_doubt && answer.id.empty()) answer = ask_slowly(retry);
+  EXPECT_EQ(answer.id, issued[0].id) << "a second stamp, while a holder is returning the first";
 }
 
 TEST(RetryKey, ComesBackFromVehicles) {

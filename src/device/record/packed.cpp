@@ -186,6 +186,18 @@ PackedHead read_head(Reader& in) {
   return head;
 }
 
+/// All that follows the head.
+void read_body(Reader& in, Entry& entry) {
+  read_follows_and_notes(in, entry);
+  entry.stamps.resize(in.varint(entry.log.stream == Stream::stamps ? kMaxStamps : 0));
+  TimeCoder times;
+  Stamp running{.answer = {.boot = entry.log.boot}};
+  for (Stamp& stamp : entry.stamps) {
+    read_stamp(in, running, entry, times);
+    stamp = running;
+  }
+}
+
 }  // namespace
 
 Tag tag_of(ByteView blob, const Scheme& scheme) {
@@ -236,6 +248,19 @@ std::optional<PackedHead> peek_packed(ByteView packed) {
   return in.ok() ? std::optional(std::move(head)) : std::nullopt;
 }
 
+bool is_urgent(ByteView packed) {
+  Reader in(packed);
+  const PackedHead head = read_head(in);
+  // Earlier versions have no alarms.
+  if (!in.ok() || packed[0] < 3) return false;
+  Entry entry{.log = head.log};
+  entry.terms.binding.emplace();
+  entry.parts.resize(head.tags.size() - 1);
+  entry.format = packed[0];
+  read_body(in, entry);
+  return in.done() && entry.is_urgent();
+}
+
 std::optional<Entry> unpack_entry(ByteView packed, std::span<const Blob> blobs) {
   Reader in(packed);
   const PackedHead head = read_head(in);
@@ -249,14 +274,7 @@ std::optional<Entry> unpack_entry(ByteView packed, std::span<const Blob> blobs) 
   for (const Blob& part : blobs.subspan(1)) entry.parts.push_back(part.bytes);
   entry.signature = head.signature;
   entry.format = std::max<std::uint8_t>(packed[0], 2);
-  read_follows_and_notes(in, entry);
-  entry.stamps.resize(in.varint(head.log.stream == Stream::stamps ? kMaxStamps : 0));
-  TimeCoder times;
-  Stamp running{.answer = {.boot = head.log.boot}};
-  for (Stamp& stamp : entry.stamps) {
-    read_stamp(in, running, entry, times);
-    stamp = running;
-  }
+  read_body(in, entry);
   return in.done() && packed[0] == entry.version() ? std::optional(std::move(entry)) : std::nullopt;
 }
 

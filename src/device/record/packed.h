@@ -41,5 +41,7 @@ struct PackedHead {
 /// These two take untrusted bytes, and check no signature.
 std::optional<PackedHead> peek_packed(ByteView packed);
 std::optional<Entry> unpack_entry(ByteView packed, std::span<const Blob> blobs);
+/// Whether it has an alarm, which takes no blob to tell. Nothing is verified.
+bool is_urgent(ByteView packed);
 
 }  // namespace meshtime

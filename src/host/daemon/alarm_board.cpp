@@ -14,6 +14,8 @@ enum Kind : std::uint8_t { kPiece, kList };
 constexpr std::size_t kDatagramBytes = 1000;
 constexpr std::size_t kDatagramsForAList = 48;
 constexpr std::size_t kMostPieces = 128;
+/// Of one gateway's. It is more than any burst has.
+constexpr std::size_t kMostAwaitedPieces = 8 * kMostPieces;
 constexpr Nanos kCostOfTelling = 2 * kSecond;
 constexpr Nanos kToldAtOnce = 16;
 constexpr Nanos kSaveAgesEvery = 3600 * kSecond;
@@ -68,10 +70,34 @@ std::vector<Bytes> AlarmBoard::pieces_of(const Posted& alarm, HostTime now) {
   return pieces;
 }
 
+AlarmBoard::Partial& AlarmBoard::partial_from(DeviceId from, Key key, std::size_t count) {
+  std::list<Partial>& partials = partial_[from];
+  const auto known = std::ranges::find_if(
+      partials, [&](const Partial& one) { return one.key == key && one.pieces.size() == count; });
+  if (known != partials.end()) {
+    partials.splice(partials.begin(), partials, known);
+    return partials.front();
+  }
+  std::size_t awaited = count;
+  partials.remove_if([&](const Partial& one) { return (awaited += one.pieces.size()) > kMostAwaitedPieces; });
+  return partials.emplace_front(Partial{key, std::vector<Bytes>(count)});
+}
+
+std::vector<AlarmBoard::Key> AlarmBoard::post_all(const std::shared_ptr<const Entry>& entry,
+                                                  const SharedBytes& proof, const Roster& roster,
+                                                  const std::function<Answer()>& present, HostTime now) {
+  std::vector<Key> keys;
+  for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
+    if (!entry->stamps[index].urgent) continue;
+    if (const auto key = post(posted(entry, index, proof, present(), now), roster)) keys.push_back(*key);
+  }
+  return keys;
+}
+
 void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
                             const std::function<Answer()>& present, HostTime now) {
   const auto key = in.word<Key>();
-  const std::size_t index = in.varint();
+  in.varint();  // Its index. The proof is as good for the other alarms of its entry.
   in.natural(INT32_MAX);  // However long the sender has had it, it is news here.
   const std::size_t count = in.varint(kMostPieces - 1) + 1;
   const std::size_t place = in.varint(count - 1);
@@ -79,16 +105,14 @@ void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
   if (!in.ok() || in.rest().size() > kDatagramBytes || gone_.contains(key) ||
       (known != alarms_.end() && known->second.proof))
     return;
-  Partial& partial = partial_[from];
-  if (partial.key != key || partial.pieces.size() != count) partial = {key, std::vector<Bytes>(count)};
+  Partial& partial = partial_from(from, key, count);
   partial.pieces[place].assign(in.rest().begin(), in.rest().end());
   if (std::ranges::any_of(partial.pieces, [](const Bytes& piece) { return piece.empty(); })) return;
   Writer proof;
   for (const Bytes& piece : partial.pieces) proof.raw(piece);
-  partial_.erase(from);
-  const auto entry = open(proof.view(), roster);
-  if (!entry || index >= entry->stamps.size() || !entry->stamps[index].urgent) return;
-  post(posted(entry, index, std::make_shared<const Bytes>(proof.take()), present(), now), roster);
+  partial_[from].pop_front();
+  const SharedBytes whole = std::make_shared<const Bytes>(proof.take());
+  post_all(open(*whole, roster), whole, roster, present, now);
 }
 
 AlarmBoard::Posted AlarmBoard::posted(std::shared_ptr<const Entry> entry, std::size_t index,
@@ -192,14 +216,11 @@ void AlarmBoard::take(const ArchiveBatch& batch, const Roster& roster, const std
   for (Bytes& found : alarm_proofs_in(batch)) {
     const SharedBytes proof = std::make_shared<const Bytes>(std::move(found));
     const auto entry = open_alarm_proof(*proof, roster);
-    for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
-      if (!entry->stamps[index].urgent) continue;
-      const auto key = post(posted(entry, index, proof, present(), now), roster);
-      if (!key) continue;
+    for (const Key key : post_all(entry, proof, roster, present, now)) {
       HostTime& paid_at = paid_at_[entry->log.device];
       if (paid_at - now >= kCostOfTelling * kToldAtOnce) continue;
       paid_at = std::max(paid_at, now) + kCostOfTelling;
-      untold_.push_back(*key);
+      untold_.push_back(key);
     }
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <set>
 
@@ -76,7 +77,7 @@ class AlarmBoard {
   /// A digest of the id, the label and the data, so a false copy hides no true one.
   using Key = std::uint64_t;
 
-  /// The proof that one gateway is sending.
+  /// A proof that is arriving. A cable may reorder and lose its pieces, and the next list asks for them again.
   struct Partial {
     Key key = 0;
     std::vector<Bytes> pieces;
@@ -87,6 +88,11 @@ class AlarmBoard {
   static Key key_of(const Posted& alarm);
   /// Some cables drop fragments, so each piece fits a datagram.
   static std::vector<Bytes> pieces_of(const Posted& alarm, HostTime now);
+  /// Makes room for it, if it is new.
+  Partial& partial_from(DeviceId from, Key key, std::size_t count);
+  /// Posts every alarm of an entry, and returns those that are new.
+  std::vector<Key> post_all(const std::shared_ptr<const Entry>& entry, const SharedBytes& proof,
+                            const Roster& roster, const std::function<Answer()>& present, HostTime now);
   void take_piece(DeviceId from, Reader in, const Roster& roster, const std::function<Answer()>& present,
                   HostTime now);
   static void write(Writer& out, const Posted& alarm, HostTime now);
@@ -112,7 +118,7 @@ class AlarmBoard {
   Nanos since_saved_ = 0;
   Digest reviewed_head_{};
   std::uint64_t changes_ = 0;
-  std::map<DeviceId, Partial> partial_;
+  std::map<DeviceId, std::list<Partial>> partial_;  ///< From each gateway, the latest first.
   std::vector<Key> untold_;
   std::map<DeviceId, HostTime> paid_at_;  ///< The alarms of a device that floods spread only by the lists.
   std::vector<Bulletin> replies_;

@@ -125,6 +125,25 @@ TEST_F(AlarmBoardTest, ALargeEntryArrivesInPiecesThoughAllThatHadItHaveRestarted
   EXPECT_EQ(at(2).size(), 16);
 }
 
+TEST_F(AlarmBoardTest, AllArriveAtOnceInWhateverOrderTheCableBringsTheirPieces) {
+  data.resize(kMaxDataBytes);
+  for (std::uint8_t& byte : data) byte = static_cast<std::uint8_t>(random.next());
+  for (DeviceId device = 0; device < 6; ++device) raise(0, device, 8);
+  std::vector<Bulletin> told = boards[0].run({1}, now);
+  while (!told.empty()) {
+    std::swap(told[random.next() % told.size()], told.back());
+    boards[1].take({0, told.back().bytes}, *roster, present, now);
+    told.pop_back();
+  }
+  EXPECT_EQ(at(1).size(), 6 * 8);
+}
+
+TEST_F(AlarmBoardTest, OneProofBringsAllTheAlarmsOfItsEntry) {
+  raise(0, 5, 8);
+  boards[1].take({0, boards[0].run({1}, now).at(0).bytes}, *roster, present, now);
+  EXPECT_EQ(at(1).size(), 8);
+}
+
 TEST_F(AlarmBoardTest, StuckSensorsDisplaceOnlyThemselves) {
   raise(0, 0);
   for (DeviceId device = 1; device < kDevices; ++device) raise(0, device, 20);

@@ -180,7 +180,8 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
 void Holder::keep(const TaskPtr& task, const StoredEntry& entry, bool fork) {
   const auto decline = [this, task] {
     task->no_room = true;
-    if (task->request.archived) return;
+    task->disk_fails = !context_.disk.failure(context_.now).empty() && !context_.disk.is_full(context_.now);
+    if (task->request.archived || task->disk_fails) return;
     ++declined_;
     declining_until_ = context_.now + kDeclineIsNews;
   };
@@ -251,6 +252,12 @@ Statement Holder::inventory(const Place& from) const {
   for (auto next = store_.logs().lower_bound(from.log);
        next != store_.logs().end() && next->first.device == from.log.device && !statement.until; ++next)
     statement.list(holding(next->first), next->first == from.log ? from.seq : 0);
+  for (std::size_t i = 0; i < statement.logs.size(); ++i) {
+    const LogState& state = store_.state(statement.logs[i].log);
+    if (statement.logs[i].log.stream != Stream::stamps || state.erased.end() <= state.stored.end()) continue;
+    statement.erased_ends.resize(statement.logs.size());
+    statement.erased_ends[i] = state.erased.end();
+  }
   return statement;
 }
 
@@ -259,6 +266,7 @@ Statement Holder::state(const Task& task) const {
   Statement statement = task.request.inventory ? inventory({asked, task.from})
                                                : statement_of(context_.self(), holding(asked), task.from);
   statement.no_room = task.no_room || store_.is_dead();
+  statement.disk_fails = task.disk_fails || store_.is_dead();
   statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();
   if (context_.is_vehicle(asked.device) && asked.device == task.challenge.asker && task.entries.empty())

@@ -86,6 +86,7 @@ class Holder {
     net::Packet packet;
     std::size_t holds = 1;
     bool no_room = false;
+    bool disk_fails = false;
     bool busy = false;
     std::optional<Receipt> receipt;
     bool stored_receipt = false;  ///< It was signed for an earlier request.

@@ -279,8 +279,26 @@ void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::
                             });
 }
 
+bool Pruner::keep_only_row(const LogId& log) {
+  const LogState& state = store_.state(log);
+  const auto is_later = [&](const auto& other) {
+    return other.first.stream == Stream::stamps && other.second.order > state.order;
+  };
+  if (log.stream != Stream::stamps || state.erased.empty() ||
+      std::ranges::any_of(store_.logs_of(log.device), is_later))
+    return false;
+  for (const auto& [other, its] : store_.logs_of(log.device)) {
+    if (other != log && its.stored.empty() && queue_.size() < kMaxQueued)
+      queue_.push_back({other, {}, context_.now + kWordLasts});
+  }
+  store_.forget_blobs(log);
+  if (state.bytes > 0) store_.note_erased(log, {}, state.bytes);
+  return true;
+}
+
 /// Drops a log from the index if nothing of it is left, and goes on to the next job. The device's own logs of
-/// stamps stay, or they would be fetched back.
+/// stamps stay, or they would be fetched back. So does the row of each other issuer's latest, which may be all
+/// that can tell that issuer of entries which its disk lacks.
 void Pruner::end() {
   const LogId log = queue_.front().log;
   const bool stays =
@@ -290,7 +308,7 @@ void Pruner::end() {
       [this, log, stays, last_put = store_.state(log).last_put](DiskResult& result) {
         if (!stays && result.rows.size() == 2 && result.rows[0].empty() && !result.skipped_rows &&
             store_.logs().contains(log) && store_.state(log).last_put == last_put) {
-          std::vector<Bytes> keys = store_.forget(log);
+          std::vector<Bytes> keys = keep_only_row(log) ? std::vector<Bytes>() : store_.forget(log);
           for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
           context_.disk.write_alone(std::move(keys), {}, [](DiskResult&) {});
         }

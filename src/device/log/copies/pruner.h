@@ -77,6 +77,8 @@ class Pruner {
   /// The index is saved in the same step, so that no power cut makes entries seem lost, unless the disk is
   /// too full.
   void erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, bool with_index);
+  /// Whether an empty log stays in the index. It then takes the place of any earlier one of its issuer's.
+  bool keep_only_row(const LogId& log);
   void end();
 
   Context& context_;

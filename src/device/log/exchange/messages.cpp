@@ -14,7 +14,7 @@ constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
-                   kSaysMore = 2048, kHasSpread = 4096;
+                   kSaysMore = 2048, kHasSpread = 4096, kDiskFails = 8192, kSaysWhereLogsEnded = 16384;
 constexpr std::size_t kMaxMacs = 3;
 
 void write_short_log(Writer& out, const LogId& log) {
@@ -167,6 +167,9 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   std::vector<PublicKey> keys = context.live_keys(challenge.asker);
   keys.resize(std::min(keys.size(), kMaxMacs));
   const bool lists = statement.logs.size() != 1 || statement.logs[0].log != challenge.log;
+  Writer ends;
+  for (const Seq end : statement.erased_ends) ends.varint(end);
+  const ByteView more = ends.view().empty() ? ByteView(statement.later) : ends.view();
   Writer said;
   said.varint(statement.signer);
   const bool cut = statement.from.seq > 0 || statement.until;
@@ -176,7 +179,8 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
               (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0) |
-              (statement.later.empty() ? 0 : kSaysMore) | (statement.spread.empty() ? 0 : kHasSpread));
+              (statement.disk_fails ? kDiskFails : 0) | (ends.view().empty() ? 0 : kSaysWhereLogsEnded) |
+              (more.empty() ? 0 : kSaysMore) | (statement.spread.empty() ? 0 : kHasSpread));
   if (cut) {
     said.varint(statement.from.seq);
     said.varint(statement.until ? statement.until->seq + 1 : 0);
@@ -196,7 +200,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   }
   if (retired) statement.logs[0].retired.write(said);
   if (!statement.spread.empty()) statement.spread.write(said);
-  if (!statement.later.empty()) said.sized(statement.later);
+  if (!more.empty()) said.sized(more);
   out.raw(said.view());
   for (const PublicKey& key : keys) out.word(macs.make(key, covered(challenge, said.view())).value_or(0));
 }
@@ -206,6 +210,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   Statement statement{net::read_device(in)};
   const std::uint64_t flags = in.varint();
   statement.no_room = (flags & kNoRoom) != 0;
+  statement.disk_fails = (flags & kDiskFails) != 0;
   statement.made_room = (flags & kMadeRoom) != 0;
   statement.from.log = challenge.log;
   if ((flags & kIsCut) != 0) {
@@ -233,6 +238,13 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   }
   if ((flags & kHasSpread) != 0) statement.spread = RangeSet::read(in);
   if ((flags & kSaysMore) != 0) statement.later = copy_of(in.sized());
+  if ((flags & kSaysWhereLogsEnded) != 0) {
+    const Bytes more = std::exchange(statement.later, {});
+    Reader ends(more);
+    statement.erased_ends.resize(statement.logs.size());
+    for (Seq& end : statement.erased_ends) end = ends.varint(kMaxSeq + 1);
+    if (!ends.ok()) in.fail();
+  }
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;
   for (std::uint64_t left = flags >> kMacCountShift & kMaxMacs; left > 0; --left) {

@@ -79,6 +79,9 @@ struct Statement {
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;
+  bool disk_fails = false;  ///< With `no_room`: its disk is not full, so erasing would not help.
+  /// Of an inventory: where each of its logs ended, if the last entries have been erased. Otherwise empty.
+  std::vector<Seq> erased_ends;
   Bytes later;  ///< The lists of neighbours that were asked for, if any. See device/net/neighbour_list.h.
 
   /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are

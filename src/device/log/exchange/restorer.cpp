@@ -38,6 +38,11 @@ void Restorer::note(const Statement& page) {
       tasks_.push_back(task);
     }
   }
+  for (std::size_t i = 0; i < page.erased_ends.size() && erased_ends_.size() < kMaxErasedEnds; ++i) {
+    const LogId& log = page.logs[i].log;
+    if (log.device == context_.self() && log.boot != context_.boot() && page.erased_ends[i] > store_.state(log).end)
+      erased_ends_.insert({log, page.erased_ends[i]});
+  }
   if (const auto source = sources_.find(holder); source != sources_.end()) source->second.resting = false;
 }
 
@@ -119,7 +124,10 @@ bool Restorer::will_end_by(Uptime then) const {
 }
 
 bool Restorer::is_held_up() const {
-  if (restored_ > 0 && context_.now - last_restored_at_ < kHeldUpAfter) return false;
+  return (restored_ == 0 || context_.now - last_restored_at_ >= kHeldUpAfter) && has_some_in_reach();
+}
+
+bool Restorer::has_some_in_reach() const {
   return std::ranges::any_of(tasks_, [&](const Task& task) {
     return !task.repair && brings_stamps(task) && context_.peer(task.holder) != nullptr &&
            !source_of(task.holder).gone_at.due(context_.now) && is_borne_out(task);

@@ -11,6 +11,7 @@ class Restorer {
   static constexpr std::size_t kMaxRepairs = 2048;
   /// A holder is given up after so many answers in a row that bring nothing.
   static constexpr int kMaxFailures = 3;
+  static constexpr std::size_t kMaxErasedEnds = 64;
 
   /// `on_ended` hears of a holder that is given up, or has nothing more that is wanted.
   Restorer(Context& context, LogStore& store, Replicator& replicator, std::function<void(DeviceId)> on_ended)
@@ -39,6 +40,10 @@ class Restorer {
   [[nodiscard]] bool will_end_by(Uptime then) const;
   /// Whether a holder in reach has some that more than its own word bears out, and none has lately come back.
   [[nodiscard]] bool is_held_up() const;
+  /// The same, however lately.
+  [[nodiscard]] bool has_some_in_reach() const;
+  /// Where holders say that logs ended which this disk has less of. They have erased the last entries.
+  [[nodiscard]] const std::set<Place>& erased_ends() const { return erased_ends_; }
   [[nodiscard]] bool needs(DeviceId holder) const;
   [[nodiscard]] std::uint64_t restored() const { return restored_; }
 
@@ -75,6 +80,7 @@ class Restorer {
   std::function<void(DeviceId)> on_ended_;
   Tasks tasks_;
   std::map<DeviceId, Source> sources_;
+  std::set<Place> erased_ends_;
   std::size_t fetching_ = 0;  ///< A request that is out, and then the writes of its entries.
   Uptime due_;
   Uptime awaited_until_;

@@ -55,7 +55,7 @@ void KeyBook::note_erased(const LogId& log, Seq entries) {
 
 std::uint64_t KeyBook::most_kept() const {
   const std::optional<std::uint64_t> capacity = store_.capacity();
-  if (!capacity || !context_.disk.is_full(context_.now)) return kKeysKept;
+  if (!capacity || !(context_.disk.is_full(context_.now) || store_.room().is_left_for_alarms())) return kKeysKept;
   return std::clamp(*capacity / 6 / size_of_a_key(), kFewestKeysKept, kKeysKept);
 }
 
@@ -89,7 +89,8 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
   const auto tally = std::make_shared<Tally>();
   for (const auto& [log, state] : store_.own_logs()) {
     if (log.stream == Stream::stamps)
-      tally->logs[log] = {state.stored | state.lost | state.erased, state.order, state.keys};
+      tally->logs[log] = {state.stored | state.lost | state.erased, state.order, state.keys,
+ state.keys_in_doubt_from.value_or(kMaxSeq + 1)};
   }
   erased_keys_ = 0;
   const auto visit = [this, tally](const std::vector<Row>& rows) {
@@ -97,7 +98,10 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
       const std::optional<StampId> id = decode_retry(row.value);
       const auto log = id ? tally->logs.find(id->log) : tally->logs.end();
       // The keys of entries that come meanwhile must not make up for missing ones.
-      if (id && log != tally->logs.end() && log->second.places.contains(id->seq)) ++log->second.found;
+      if (id && log != tally->logs.end() && log->second.places.contains(id->seq)) {
+        ++log->second.found;
+        log->second.found_in_doubt += id->seq >= log->second.in_doubt_from ? 1U : 0U;
+      }
       if (const std::optional<Age> age = tally->age_of(row, store_)) {
         ++tally->erased[*age];
         ++erased_keys_;
@@ -117,18 +121,17 @@ void KeyBook::on_count(const Tally& tally) {
   short_.clear();
   for (const auto& [log, counted] : tally.logs) {
     const LogState& state = store_.state(log);
-    if (stage_ == Stage::count && (counted.found < counted.expected || state.keys_in_doubt)) {
-      short_.push_back(log);
+    const bool has_too_few = counted.found - counted.found_in_doubt < counted.expected;
+    if (stage_ == Stage::count && (has_too_few || state.keys_in_doubt_from)) {
+      short_.push_back({log, has_too_few ? 0 : state.keys_in_doubt_from.value_or(0)});
     } else {
       store_.note_keys(log, counted.found + state.keys - std::min(state.keys, counted.expected));
     }
   }
-  cursor_ = {};
   go_on(short_.empty() ? Stage::whole : Stage::rewrite, 0);
 }
 
 void KeyBook::rewrite_next() {
-  if (!short_.empty() && cursor_.log != short_.back()) cursor_ = {short_.back(), 0};
   if (short_.empty()) {
     give_up_at_ = context_.now + kGoneAfter;
     // The rows just written must be on the disk, or known to be held up.
@@ -138,19 +141,20 @@ void KeyBook::rewrite_next() {
                                 if (checks == checks_) go_on(Stage::recount, 0);
                               });
   }
-  const RangeSet::Range span{cursor_.seq, store_.state(cursor_.log).end};
+  const Place next = short_.back();
+  const RangeSet::Range span{next.seq, store_.state(next.log).end};
   if (span.first >= span.end) {
     short_.pop_back();
     return go_on(stage_, 0);
   }
   busy_ = true;
   // The head's hash is taken only from an entry whose signature has been checked.
-  store_.load(cursor_.log, span, span.first + 1 < span.end ? Check::none : Check::signature,
+  store_.load(next.log, span, span.first + 1 < span.end ? Check::none : Check::signature,
               [this, checks = checks_](Seq seq, const std::optional<StoredEntry>& stored) {
                 if (checks != checks_) return;
                 if (!context_.disk.read_failure().empty() && !give_up_at_.due(context_.now))
                   return go_on(stage_, DiskQueue::kRetryAfter);
-                cursor_.seq = seq + 1;
+                short_.back().seq = seq + 1;
                 if (std::vector<Row> rows = stored && !context_.is_anothers(stored->entry)
                                                 ? retry_rows(stored->entry)
                                                 : std::vector<Row>();

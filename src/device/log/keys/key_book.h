@@ -36,7 +36,9 @@ class KeyBook {
     RangeSet places;  ///< Known when the count began.
     std::uint64_t order = 0;
     std::uint64_t expected = 0;
+    Seq in_doubt_from = 0;  ///< `expected` may leave out the keys from here on.
     std::uint64_t found = 0;
+    std::uint64_t found_in_doubt = 0;
   };
   struct Tally {
     std::map<LogId, Count> logs;
@@ -64,8 +66,7 @@ class KeyBook {
   Deadline due_;
   std::uint64_t checks_ = 0;
   Deadline give_up_at_;
-  std::vector<LogId> short_;  ///< Of rows.
-  Place cursor_;
+  std::vector<Place> short_;  ///< Of rows, from these places on.
   Uptime sweep_at_;
   std::uint64_t erased_keys_ = 0;  ///< At most.
 };

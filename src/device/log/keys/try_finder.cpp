@@ -40,25 +40,48 @@ void TryFinder::open() {
   context_.disk.read({keys_under(table_key(Table::forgetful), 1)}, [this](DiskResult& result) {
     opened_ = true;
     const bool is_read = !result.rows.empty() && !result.skipped_rows;
-    row_is_set_ = is_read && !result.rows[0].empty() && result.rows[0][0].value != Bytes{0};
-    if (!is_read || row_is_set_) note_loss();
+    if (is_read && !result.rows[0].empty()) row_ = result.rows[0][0].value;
+    Reader in(row_);
+    const bool was_forgetful = in.byte() != 0;
+    for (heeded_.clear(); in.ok() && !in.rest().empty();) heeded_.push_back({in.word<BootId>(), in.varint()});
+    if (!is_read || was_forgetful || !in.ok()) note_loss();
   });
 }
 
 void TryFinder::note_loss() { forgetful_until_ = context_.now + kRetriesWithin; }
 
+bool TryFinder::has_just_missed_some() const {
+  return !has_heeded_ && std::ranges::any_of(restorer_.erased_ends(), [&](const Place& end) {
+    return !net::contains(heeded_, std::pair(end.log.boot, end.seq));
+  });
+}
+
 void TryFinder::keep_forgetful_row() {
   if (!opened_) return;
   if (catch_up_.has_forgotten() && !std::exchange(loss_noted_, true)) note_loss();
-  const bool is_forgetful = context_.now < forgetful_until_;
-  if (is_forgetful == row_is_set_) return;
-  const Row row{table_key(Table::forgetful), {static_cast<std::uint8_t>(is_forgetful)}};
-  if (context_.disk.write_lazily(row, context_.now)) row_is_set_ = is_forgetful;
+  if (has_just_missed_some()) {
+    has_heeded_ = true;
+    note_loss();
+  }
+  for (const Place& end : restorer_.erased_ends()) {
+    if (net::contains(heeded_, std::pair(end.log.boot, end.seq))) continue;
+    if (heeded_.size() >= 2 * Restorer::kMaxErasedEnds) heeded_.erase(heeded_.begin());
+    heeded_.emplace_back(end.log.boot, end.seq);
+  }
+  Writer out;
+  out.byte(context_.now < forgetful_until_ ? 1 : 0);
+  for (const auto& [boot, end] : heeded_) {
+    out.word(boot);
+    out.varint(end);
+  }
+  Bytes row = out.take();
+  if (row != row_ && context_.disk.write_lazily({table_key(Table::forgetful), row}, context_.now))
+    row_ = std::move(row);
 }
 
 bool TryFinder::may_have_missed() const {
   if (!opened_ || context_.now < forgetful_until_ || (catch_up_.has_forgotten() && !loss_noted_) ||
-      !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() ||
+      has_just_missed_some() || !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() ||
       !context_.disk.read_failure().empty())
     return true;
   if (catch_up_.is_first_start() && catch_up_.has_asked_any()) return false;
@@ -69,6 +92,12 @@ bool TryFinder::may_have_missed() const {
 
 std::string_view TryFinder::obstacle() const {
   return catch_up_.is_held_up() ? context_.disk.failure(context_.now) : std::string_view();
+}
+
+// A request that was captured in this start was not made in an earlier one.
+bool TryFinder::may_yet_find(const StampRequest& request) const {
+  const bool is_new = request.boot == context_.boot() && !request.at_call && !request.recalled;
+  return !is_new && context_.now < Uptime{kRetriesWithin} && restorer_.has_some_in_reach();
 }
 
 void TryFinder::find(const StampRequest& request, Found found) {

@@ -19,9 +19,9 @@ std::vector<RetryKey> keys_of(const StampRequest& request);
 /// One for each of its keys.
 std::vector<EventName> names_of(const StampRequest& request);
 
-/// A try that is missed costs only a second stamp, which every inquiry folds into the first. So a miss is
-/// looked up again only while entries are coming back, and for at most `CatchUp::kLongestWait`, unless the
-/// event is no alarm, and the whole log may soon be back or is held up within reach.
+/// A search holds up all later stamps. So a miss is looked up again only while entries are coming back, and
+/// for at most `CatchUp::kLongestWait`, unless the event is no alarm, and the whole log may soon be back or is
+/// held up within reach.
 class TryFinder {
  public:
   /// With no try, `unsure` says that one may exist all the same.
@@ -46,6 +46,9 @@ class TryFinder {
   /// Why entries that are in reach cannot be fetched back; empty if there are none, or they can.
   [[nodiscard]] std::string_view obstacle() const;
 
+  /// Whether a try of this request may be among the entries that holders in reach are returning.
+  [[nodiscard]] bool may_yet_find(const StampRequest& request) const;
+
   void run();
   [[nodiscard]] Deadline next_timer() const { return look_at_; }
 
@@ -63,7 +66,10 @@ class TryFinder {
 
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] bool may_have_missed() const;
-  /// The row outlasts restarts, until the device has run for `kRetriesWithin` since the loss.
+  /// A holder has erased entries that this disk lacks, which is news.
+  [[nodiscard]] bool has_just_missed_some() const;
+  /// The row outlasts restarts, until the device has run for `kRetriesWithin` since the loss. It also lists
+  /// `heeded_`, as holders say the same after each start.
   void keep_forgetful_row();
   void look(Search search);
   void on_rows(Search search, const std::vector<KeyRange>& reads, const DiskResult& result);
@@ -81,7 +87,9 @@ class TryFinder {
   Uptime cut_off_;
   bool opened_ = false;
   bool loss_noted_ = false;  ///< That with which this start began.
-  bool row_is_set_ = false;
+  bool has_heeded_ = false;  ///< In this start. A liar could make up ends for ever.
+  std::vector<std::pair<BootId, Seq>> heeded_;  ///< See `Restorer::erased_ends`. The latest are last.
+  Bytes row_{0};
   Uptime forgetful_until_;
 };
 

@@ -1,5 +1,7 @@
 #include "device/log/store/index_reader.h"
 
+#include <deque>
+
 #include "device/log/store/row_scan.h"
 
 namespace meshtime {
@@ -83,13 +85,28 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
     const Seq from = state.end >= kLongLog && state.order > 0 && !state.may_be_cut ? state.end : 0;
     if (from == 0) state.bytes = 0;
     state.head = {};
-    state.keys_in_doubt = log.device == context_.self() && log.stream == Stream::stamps;
-    const auto take = [&state](const Row& row) {
+    const bool own = log.device == context_.self();
+    const Seq unlisted = state.may_be_cut ? 0 : state.end;
+    if (own && log.stream == Stream::stamps) state.keys_in_doubt_from = unlisted;
+    const auto take = [this, &state, own, unlisted, alarms = std::make_shared<std::deque<Seq>>()](const Row& row) {
       state.bytes += stored_size(row.key.size(), row.value.size());
       const auto place = parse_place(row.key);
       if (!place) return;
-      state.end = std::max(state.end, place->seq + 1);
-      if (place->kind == RowPlace::Kind::entry) state.stored.add({place->seq, place->seq + 1});
+      const RangeSet::Range one{place->seq, place->seq + 1};
+      state.end = std::max(state.end, one.end);
+      if (place->kind == RowPlace::Kind::entry) state.stored.add(one);
+      if (one.first < unlisted) return;
+      if (place->kind == RowPlace::Kind::receipt) {
+        const auto receipt = own ? std::nullopt : decode_receipt(row.value);
+        if (receipt && receipt->holder == context_.self() && state.stored.contains(one.first))
+          state.entrusted.add(one);
+      } else if (place->kind == RowPlace::Kind::entry && is_urgent(row.value)) {
+        state.urgent.add(one);
+        alarms->push_back(one.first);
+        if (alarms->size() <= kMostRestoredAlarms) return;
+        state.urgent.remove({alarms->front(), alarms->front() + 1});
+        alarms->pop_front();
+      }
     };
     scan(log_key(Table::entries, log), from == 0 ? log_key(Table::entries, log) : place_key(log, from), take,
          [this, log, from, take] {

@@ -5,15 +5,15 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kIndexVersion = 5;
+constexpr std::uint8_t kIndexVersion = 6;
 constexpr std::size_t kMaxWay = 32;
 
 constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &LogState::erased,
                                 &LogState::collected, &LogState::copied,    &LogState::far,
                                 &LogState::released,  &LogState::withdrawn, &LogState::spared,
-                                &LogState::entrusted, &LogState::urgent};
+                                &LogState::entrusted, &LogState::urgent, &LogState::past_ration};
 /// How many of them each version has, from version 3 on.
-constexpr std::array<std::size_t, kIndexVersion - 2> kSetsInVersion{6, 9, kSavedSets.size()};
+constexpr std::array<std::size_t, kIndexVersion - 2> kSetsInVersion{6, 9, 11, kSavedSets.size()};
 /// It kept 48, and some of those may have joined since.
 constexpr std::size_t kManyRangesInVersion3 = 24;
 
@@ -112,12 +112,14 @@ void LogState::spare(const RangeSet& places) {
 Row index_row(const LogId& log, const LogState& state) {
   Writer out;
   out.reserve(128);
-  out.byte(kIndexVersion);
+  // Few rows need the last set, and the rest stay legible to the tools of 0.7.
+  const std::uint8_t version = state.past_ration.empty() ? 5 : kIndexVersion;
+  out.byte(version);
   for (const std::uint64_t field :
        {state.order, state.end, state.bytes, state.checkpoint, state.linked, state.keys})
     out.varint(field);
   out.raw(state.head);
-  for (const auto set : kSavedSets) (state.*set).write(out);
+  for (const auto set : std::span(kSavedSets).first(kSetsInVersion.at(version - 3U))) (state.*set).write(out);
   out.varint(state.copies.size());
   for (const Copy& copy : state.copies) {
     out.varint(copy.device);

@@ -36,6 +36,9 @@ struct Copy {
 
 inline constexpr std::size_t kMaxCopies = 128;
 inline constexpr std::size_t kMaxNotices = 16;
+/// Of the alarms of a log that the index had lost, so many are pressed on. The archives may have had the rest
+/// for years.
+inline constexpr Seq kMostRestoredAlarms = 128;
 
 /// Null if none of these is at the same holder.
 const Copy* find_copy(std::span<const Copy> copies, const Copy& like);
@@ -73,6 +76,7 @@ struct LogState {
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
   RangeSet spared;         ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
+  RangeSet past_ration;  ///< Those of `urgent` that go ahead of nothing on the air.
   std::vector<BootId> follows;           ///< The logs that it follows, if it has come back from holders.
 
   // These are not saved.
@@ -83,9 +87,9 @@ struct LogState {
   RangeSet unflushed;          ///< The disk would not take their receipts for that collector.
   RangeSet rewitnessed;        ///< They have gained receipts since they were last read for an archive.
   RangeSet bettered;           ///< Those of them that an archive is owed even if it has two receipts.
-  RangeSet past_ration;        ///< Alarms that go ahead of nothing on the air.
   RangeSet oversize;           ///< Too long for any message.
-  bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
+  /// Its row lacked the entries from here on, so `keys` may leave theirs out.
+  std::optional<Seq> keys_in_doubt_from;
   bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.
   Uptime fresh_damage_until;
   std::uint64_t last_put = 0;  ///< Changes whenever an entry is put.

@@ -8,7 +8,6 @@
 namespace meshtime {
 namespace {
 
-constexpr Seq kMostRestoredAlarms = 128;
 constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
 /// A page of the store.
@@ -92,7 +91,9 @@ void take_in(LogState& state, const LogState& read) {
   state.stored = state.stored | (read.stored - state.erased - state.lost);
   state.spared = state.spared | read.spared;
   if (read.follows.size() > state.follows.size()) state.follows = read.follows;
-  state.keys_in_doubt = state.keys_in_doubt || state.keys > 0 || read.keys > 0 || read.keys_in_doubt;
+  state.urgent = state.urgent | (read.urgent & state.stored);
+  state.entrusted = state.entrusted | (read.entrusted & state.stored);
+  if (state.keys > 0 || read.keys > 0 || read.keys_in_doubt_from) state.keys_in_doubt_from = 0;
 }
 
 bool is_due_to_be_saved(const LogState& state) { return state.unsaved * kRangesPerSave >= ranges_in(state); }
@@ -326,12 +327,14 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   state.last_put = ++puts_;
   state.bytes += put.bytes;
   if (!came_back) room_.note_new(log.device, put.bytes);
+  // After a crash, only the entries beyond the saved row's end are looked into.
+  const bool would_be_missed = open.entry.is_urgent() && place.first < state.end;
   if (place.end >= state.end && !fork) state.head = entry.hash;
   state.end = std::max(state.end, place.end);
   if (!put.had) state.unwritten.add(place);
   if (is_own_stamps(log) && (log.boot != context_.boot() || put.repair)) state.spare(RangeSet(place));
   if (!own && std::ranges::count(receipts, context_.self(), &Receipt::holder) > 0) state.entrusted.add(place);
-  // The newest come back first, and the archives may have had the rest for years.
+  // The newest come back first.
   if (open.entry.is_urgent() && !put.repair && (!came_back || state.urgent.count() < kMostRestoredAlarms)) {
     state.urgent.add(place);
     state.alarm_at = context_.now;
@@ -342,7 +345,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   count_in(log, state, true);
   repaired_ += put.repair ? 1 : 0;
   ++state.unsaved;
-  if (is_due_to_be_saved(state)) {
+  if (would_be_missed || is_due_to_be_saved(state)) {
     state.unsaved = 0;
     rows.push_back(index_row(log, state));
   }
@@ -711,7 +714,7 @@ void LogStore::end_urgency(const LogId& log, const RangeSet& places) {
 }
 
 void LogStore::note_past_ration(const LogId& log, Seq seq) {
-  if (logs_.contains(log)) logs_[log].past_ration.add({seq, seq + 1});
+  update(log, [&](LogState& changed) { changed.past_ration.add({seq, seq + 1}); });
 }
 
 void LogStore::relieve(const LogId& log, Seq end, bool rest_is_owed) {
@@ -783,10 +786,10 @@ void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64
 }
 
 void LogStore::note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes) {
-  if (state(log).keys == keys && !state(log).keys_in_doubt) return;
+  if (state(log).keys == keys && !state(log).keys_in_doubt_from) return;
   update(log, [&](LogState& changed) {
     changed.keys = keys;
-    changed.keys_in_doubt = false;
+    changed.keys_in_doubt_from.reset();
     changed.bytes -= std::min(bytes, changed.bytes);
   });
 }
@@ -803,6 +806,7 @@ void LogStore::update(const LogId& log, const std::function<void(LogState&)>& ch
   LogState& state = found->second;
   count_in(log, state, false);
   change(state);
+  if (!state.past_ration.empty()) state.past_ration = state.past_ration & state.urgent;
   count_in(log, state, true);
   ++state.unsaved;
   if (is_due_to_be_saved(state)) save(log, state);

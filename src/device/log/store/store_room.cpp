@@ -10,8 +10,10 @@ constexpr std::uint64_t kRoomForOwnStamps = 16 << 20;
 /// Only alarms take this last part of each limit.
 constexpr std::uint64_t kPartForAlarms = 32;
 /// The same of the disk, within these bounds. With less, journals would take it within hours.
-constexpr std::uint64_t kLeastForOwnAlarms = 1 << 20;
-constexpr std::uint64_t kMostForOwnAlarms = 8 << 20;
+constexpr std::uint64_t kLeastForAlarms = 1 << 20;
+constexpr std::uint64_t kMostForAlarms = 8 << 20;
+/// But never more than this part of a disk that has little room for the store.
+constexpr std::uint64_t kLargestPartForAlarms = 16;
 constexpr Nanos kFirstRateAfter = 60 * kSecond;
 constexpr Nanos kLongestForecast = kSecond * 3600 * 100'000;
 
@@ -35,9 +37,11 @@ void StoreRoom::note_new(DeviceId issuer, std::uint64_t bytes) {
     usage_[issuer].*field += bytes;
     if (issuer != context_.self()) lent_.*field += bytes;
   }
+  if (issuer != context_.self() && is_crowded_out()) squeezed_in_[issuer] += bytes;
 }
 
 void StoreRoom::run() {
+  if (!squeezed_in_.empty() && !has_less_free_than(for_own_stamps())) squeezed_in_.clear();
   if (context_.now - lately_from_ < kRateSpan) return;
   counted_from_ = std::exchange(lately_from_, context_.now);
   for (auto& [issuer, usage] : usage_) usage.came = std::exchange(usage.came_lately, 0);
@@ -53,11 +57,31 @@ bool StoreRoom::has_less_free_than(std::uint64_t bytes) const {
   return context_.disk.free_bytes().value_or(bytes) < bytes;
 }
 
-CopyLimits StoreRoom::grown() const {
-  return limits_.on_a_disk_of(own_bytes() + lent_.bytes + context_.disk.free_bytes().value_or(0));
+std::uint64_t StoreRoom::size() const {
+  return own_bytes() + lent_.bytes + context_.disk.free_bytes().value_or(0);
 }
 
-std::uint64_t StoreRoom::for_own_stamps() const { return std::min(kRoomForOwnStamps, lent_.bytes); }
+std::uint64_t StoreRoom::for_alarms() const {
+  // Whatever else has filled the disk around so small a store would take that room too.
+  if ((own_bytes() + lent_.bytes) / kLargestPartForAlarms < kSomeRoom) return 0;
+  return std::min(std::clamp(size() / kPartForAlarms, kLeastForAlarms, kMostForAlarms),
+                  size() / kLargestPartForAlarms);
+}
+
+std::uint64_t StoreRoom::for_own_stamps() const {
+  return std::max(std::min(kRoomForOwnStamps, lent_.bytes), for_alarms());
+}
+
+bool StoreRoom::is_crowded_out() const {
+  return has_less_free_than(std::max(for_own_stamps() * 3 / 4, for_alarms()));
+}
+
+// A stuck or lying neighbour must leave room for the device's own readings, and for others' alarms.
+bool StoreRoom::has_room_for_an_alarm_of(DeviceId issuer) const {
+  const auto taken = squeezed_in_.find(issuer);
+  return !is_crowded_out() || (!has_less_free_than(for_alarms() / 2) &&
+ (taken == squeezed_in_.end() || taken->second < for_alarms() / 4));
+}
 
 bool StoreRoom::takes(const OpenedEntry& open, bool archived, bool is_new_log) const {
   const PackedEntry& entry = open.parcel;
@@ -73,8 +97,8 @@ bool StoreRoom::takes(const OpenedEntry& open, bool archived, bool is_new_log) c
       !is_new_log || (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
   return fits_index && fits(usage.bytes + bytes, limits.bytes_per_issuer) &&
          fits(lent_.bytes + bytes, limits.bytes) &&
-         !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom
-                                      : for_own_stamps() - (is_alarm ? for_own_stamps() / 4 : 0));
+         (is_alarm && !archived ? has_room_for_an_alarm_of(entry.log.device)
+                                : !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom : for_own_stamps()));
 }
 
 bool StoreRoom::is_nearly_full(DeviceId issuer) const {
@@ -84,11 +108,6 @@ bool StoreRoom::is_nearly_full(DeviceId issuer) const {
   if (issuer == context_.self()) return is_near(usage.bytes, limits.own_bytes);
   return is_near(usage.bytes, limits.bytes_per_issuer) || is_near(usage.logs, kMaxLogsPerIssuer) ||
          is_near(lent_.bytes, limits.bytes) || is_near(lent_.logs, kMaxLogs);
-}
-
-bool StoreRoom::is_left_for_alarms() const {
-  const std::uint64_t kept = std::min(own_bytes() / kPartForAlarms, kMostForOwnAlarms);
-  return kept >= kLeastForOwnAlarms && has_less_free_than(kept);
 }
 
 std::optional<Nanos> StoreRoom::lasts() const {
@@ -109,9 +128,8 @@ std::optional<Nanos> StoreRoom::lasts() const {
   consider_loan(lent_, limits.bytes);
   if (const std::optional<std::uint64_t> free = context_.disk.free_bytes()) {
     // By the time that the disk is full, these are kept.
-    const std::uint64_t kept = lent_.came > 0
-                                   ? std::min(kRoomForOwnStamps, (*free + lent_.bytes) / 2)
-                                   : std::min(kMostForOwnAlarms, (*free + own_bytes()) / kPartForAlarms);
+    const std::uint64_t kept =
+        std::max(for_alarms(), lent_.came > 0 ? std::min(kRoomForOwnStamps, (*free + lent_.bytes) / 2) : 0);
     consider(left_of(*free, kept), lent_.came + usage_of(context_.self()).came);
   }
   return least;

@@ -33,8 +33,8 @@ class StoreRoom {
   [[nodiscard]] bool takes(const OpenedEntry& open, bool archived, bool is_new_log) const;
   /// Whether what is archived of this issuer's should go, to leave room for an outage.
   [[nodiscard]] bool is_nearly_full(DeviceId issuer) const;
-  /// The device's own stamps have all but filled the disk, and the rest is for its alarms.
-  [[nodiscard]] bool is_left_for_alarms() const;
+  /// The disk is all but full, and the rest is for alarms.
+  [[nodiscard]] bool is_left_for_alarms() const { return has_less_free_than(for_alarms()); }
   /// How long the device could go on taking stamps and copies as it lately has, if nothing were erased.
   /// Absent until it has a rate.
   [[nodiscard]] std::optional<Nanos> lasts() const;
@@ -53,17 +53,25 @@ class StoreRoom {
 
   [[nodiscard]] Usage usage_of(DeviceId device) const;
   [[nodiscard]] bool has_less_free_than(std::uint64_t bytes) const;
+  /// What the store takes, and could.
+  [[nodiscard]] std::uint64_t size() const;
   /// The limits on this disk.
-  [[nodiscard]] CopyLimits grown() const;
+  [[nodiscard]] CopyLimits grown() const { return limits_.on_a_disk_of(size()); }
   /// What is kept free for an outage, by erasing what is safely archived.
   [[nodiscard]] std::uint64_t reserve() const { return own_bytes() / 2 + lent_.bytes; }
   /// What copies leave free.
   [[nodiscard]] std::uint64_t for_own_stamps() const;
+  /// What all other stamps leave free. Neighbours' alarms may take half of it.
+  [[nodiscard]] std::uint64_t for_alarms() const;
+  /// Neighbours' alarms have had a quarter of the room for own stamps, or those have taken it.
+  [[nodiscard]] bool is_crowded_out() const;
+  [[nodiscard]] bool has_room_for_an_alarm_of(DeviceId issuer) const;
 
   const Context& context_;
   CopyLimits limits_;
   std::map<DeviceId, Usage> usage_;
   Usage lent_;
+  std::map<DeviceId, std::uint64_t> squeezed_in_;  ///< The bytes of each issuer's since it `is_crowded_out`.
   Uptime counted_from_ = context_.now;
   Uptime lately_from_ = context_.now;
 };
