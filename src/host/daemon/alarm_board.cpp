@@ -97,7 +97,7 @@ std::vector<AlarmBoard::Key> AlarmBoard::post_all(const std::shared_ptr<const En
 void AlarmBoard::take_piece(DeviceId from, Reader in, const Roster& roster,
                             const std::function<Answer()>& present, HostTime now) {
   const auto key = in.word<Key>();
-  in.varint();  // Its index. The proof is as good for the other alarms of its entry.
+  in.varint();            // Its index. The proof is as good for the other alarms of its entry.
   in.natural(INT32_MAX);  // However long the sender has had it, it is news here.
   const std::size_t count = in.varint(kMostPieces - 1) + 1;
   const std::size_t place = in.varint(count - 1);

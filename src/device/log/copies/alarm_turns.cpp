@@ -143,7 +143,8 @@ void AlarmTurns::on_sent(const Ticket& ticket, const RangeSet& places, const Log
   if (batch == nullptr) return;
   Gateway& gateway = gateways_[ticket.gateway];
   const bool answers = gateway.silences == 0 && now - gateway.answered_at < wait;
-  if (!answers || gateway.batches.size() >= kBatchesOut) gateway.behind = gateway.behind | (batch->places - places);
+  if (!answers || gateway.batches.size() >= kBatchesOut)
+    gateway.behind = gateway.behind | (batch->places - places);
   batch->places = batch->places & places;
   batch->archived = state.urgent & state.archived();
   batch->sent_at = now;
@@ -156,7 +157,8 @@ void AlarmTurns::on_ended(const Ticket& ticket, const Archives::Result& result, 
   Gateway& gateway = found->second;
   Batch* batch = find(ticket);
   // The device had too many requests out to send it.
-  if (batch != nullptr && !batch->answer_by.is_set()) gateway.rest(std::exchange(batch->places, {}), now + kSecond);
+  if (batch != nullptr && !batch->answer_by.is_set())
+    gateway.rest(std::exchange(batch->places, {}), now + kSecond);
   if (result.shown_by && gateway.way == Way::only_to_show) {
     gateway.shown = gateway.shown | result.sent;
     if (batch != nullptr) batch->places = {};

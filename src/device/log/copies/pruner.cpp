@@ -297,8 +297,8 @@ bool Pruner::keep_only_row(const LogId& log) {
 }
 
 /// Drops a log from the index if nothing of it is left, and goes on to the next job. The device's own logs of
-/// stamps stay, or they would be fetched back. So does the row of each other issuer's latest, which may be all
-/// that can tell that issuer of entries which its disk lacks.
+/// stamps stay, or they would be fetched back. So does the row of each other issuer's latest, which may be
+/// all that can tell that issuer of entries which its disk lacks.
 void Pruner::end() {
   const LogId log = queue_.front().log;
   const bool stays =

@@ -40,7 +40,8 @@ void Restorer::note(const Statement& page) {
   }
   for (std::size_t i = 0; i < page.erased_ends.size() && erased_ends_.size() < kMaxErasedEnds; ++i) {
     const LogId& log = page.logs[i].log;
-    if (log.device == context_.self() && log.boot != context_.boot() && page.erased_ends[i] > store_.state(log).end)
+    if (log.device == context_.self() && log.boot != context_.boot() &&
+        page.erased_ends[i] > store_.state(log).end)
       erased_ends_.insert({log, page.erased_ends[i]});
   }
   if (const auto source = sources_.find(holder); source != sources_.end()) source->second.resting = false;

@@ -55,7 +55,8 @@ void KeyBook::note_erased(const LogId& log, Seq entries) {
 
 std::uint64_t KeyBook::most_kept() const {
   const std::optional<std::uint64_t> capacity = store_.capacity();
-  if (!capacity || !(context_.disk.is_full(context_.now) || store_.room().is_left_for_alarms())) return kKeysKept;
+  if (!capacity || !(context_.disk.is_full(context_.now) || store_.room().is_left_for_alarms()))
+    return kKeysKept;
   return std::clamp(*capacity / 6 / size_of_a_key(), kFewestKeysKept, kKeysKept);
 }
 
@@ -90,7 +91,7 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
   for (const auto& [log, state] : store_.own_logs()) {
     if (log.stream == Stream::stamps)
       tally->logs[log] = {state.stored | state.lost | state.erased, state.order, state.keys,
- state.keys_in_doubt_from.value_or(kMaxSeq + 1)};
+                          state.keys_in_doubt_from.value_or(kMaxSeq + 1)};
   }
   erased_keys_ = 0;
   const auto visit = [this, tally](const std::vector<Row>& rows) {

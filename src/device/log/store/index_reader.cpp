@@ -88,7 +88,8 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
     const bool own = log.device == context_.self();
     const Seq unlisted = state.may_be_cut ? 0 : state.end;
     if (own && log.stream == Stream::stamps) state.keys_in_doubt_from = unlisted;
-    const auto take = [this, &state, own, unlisted, alarms = std::make_shared<std::deque<Seq>>()](const Row& row) {
+    const auto take = [this, &state, own, unlisted,
+                       alarms = std::make_shared<std::deque<Seq>>()](const Row& row) {
       state.bytes += stored_size(row.key.size(), row.value.size());
       const auto place = parse_place(row.key);
       if (!place) return;

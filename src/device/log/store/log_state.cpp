@@ -11,7 +11,7 @@ constexpr std::size_t kMaxWay = 32;
 constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &LogState::erased,
                                 &LogState::collected, &LogState::copied,    &LogState::far,
                                 &LogState::released,  &LogState::withdrawn, &LogState::spared,
-                                &LogState::entrusted, &LogState::urgent, &LogState::past_ration};
+                                &LogState::entrusted, &LogState::urgent,    &LogState::past_ration};
 /// How many of them each version has, from version 3 on.
 constexpr std::array<std::size_t, kIndexVersion - 2> kSetsInVersion{6, 9, 11, kSavedSets.size()};
 /// It kept 48, and some of those may have joined since.

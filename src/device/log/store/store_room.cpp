@@ -80,7 +80,7 @@ bool StoreRoom::is_crowded_out() const {
 bool StoreRoom::has_room_for_an_alarm_of(DeviceId issuer) const {
   const auto taken = squeezed_in_.find(issuer);
   return !is_crowded_out() || (!has_less_free_than(for_alarms() / 2) &&
- (taken == squeezed_in_.end() || taken->second < for_alarms() / 4));
+                               (taken == squeezed_in_.end() || taken->second < for_alarms() / 4));
 }
 
 bool StoreRoom::takes(const OpenedEntry& open, bool archived, bool is_new_log) const {
@@ -97,8 +97,9 @@ bool StoreRoom::takes(const OpenedEntry& open, bool archived, bool is_new_log) c
       !is_new_log || (fits(usage.logs + 1, kMaxLogsPerIssuer) && fits(lent_.logs + 1, kMaxLogs));
   return fits_index && fits(usage.bytes + bytes, limits.bytes_per_issuer) &&
          fits(lent_.bytes + bytes, limits.bytes) &&
-         (is_alarm && !archived ? has_room_for_an_alarm_of(entry.log.device)
-                                : !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom : for_own_stamps()));
+         (is_alarm && !archived
+              ? has_room_for_an_alarm_of(entry.log.device)
+              : !has_less_free_than(archived ? reserve() * 3 / 2 + kSomeRoom : for_own_stamps()));
 }
 
 bool StoreRoom::is_nearly_full(DeviceId issuer) const {
