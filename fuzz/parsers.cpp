@@ -262,7 +262,11 @@ void records(ByteView input) {
     const auto terms = std::make_shared<const Bytes>(pack_terms(terms_of(*sample_roster())));
     std::vector<Blob> blobs;
     for (const Tag& tag : head->tags) blobs.push_back({tag, terms});
-    if (const auto entry = unpack_entry(input, blobs)) (void)encode_payload(*entry);
+    const bool has_alarm = is_urgent(input);
+    if (const auto entry = unpack_entry(input, blobs)) {
+      (void)encode_payload(*entry);
+      ensure(has_alarm == entry->is_urgent(), "an alarm shows without its blobs");
+    }
   }
   if (const auto receipt = decode_receipt(input)) ensure_same(encode_receipt(*receipt), input);
   if (const auto receipts = decode_receipts(input)) ensure_same(encode_receipts(*receipts), input);

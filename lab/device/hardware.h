@@ -46,6 +46,10 @@ class Hardware final : public Platform, private Air::Listener {
   void pace(DeviceOutput& output, bool stopping) override;
   void on_restart(BootId boot) override;
   void archive(ArchiveBatch&& batch) override;
+  [[nodiscard]] std::filesystem::path archive_folder() const override {
+    return cable_ ? cable_->archive_folder() : "";
+  }
+  [[nodiscard]] bool shares_archive() const override { return !mine_->scenario().mirrored; }
   void send_cable(const CableMessage& message) override;
   void on_accusation(const Accusation& accusation) override;
   bool disk_full() override { return active(Action::disk_full, latest_) != nullptr; }

@@ -63,12 +63,14 @@ TEST(WaitingAlarms, AreCalledDeliveredOnlyOnceBothSoundGatewaysHaveThem) {
   for (std::uint64_t seed = 1; seed <= 16; ++seed) {
     TwoEnds mesh(seed);
     mesh.seal_in();
-    std::vector<StampResult> alarms = raise_many(mesh, TwoEnds::kSensor, static_cast<int>(seed * seed / 4 + 1));
+    std::vector<StampResult> alarms =
+        raise_many(mesh, TwoEnds::kSensor, static_cast<int>(seed * seed / 4 + 1));
     mesh.is_parted = {};
     for (const Nanos end = mesh.now + 2 * kAlarmWithin; !alarms.empty() && mesh.now < end;) {
       mesh.run(kSecond / 20);
       if (!is_delivered(mesh, alarms.back())) continue;
-      ASSERT_EQ(mesh.archived(0, {alarms.back()}) + mesh.archived(TwoEnds::kFar, {alarms.back()}), 2U) << seed;
+      ASSERT_EQ(mesh.archived(0, {alarms.back()}) + mesh.archived(TwoEnds::kFar, {alarms.back()}), 2U)
+          << seed;
       alarms.pop_back();
     }
     EXPECT_EQ(alarms.size(), 0U) << seed;
@@ -114,7 +116,8 @@ TEST(WaitingAlarms, AreNotHeldUpByABatchThatNeverArrives) {
 /// As if the row had not been saved since, which a long one seldom is.
 class SavedIndex {
  public:
-  SavedIndex(LogMesh& mesh, DeviceId device) : mesh_(mesh), device_(device), rows_(mesh.nodes[device].disk.read(all())) {}
+  SavedIndex(LogMesh& mesh, DeviceId device)
+      : mesh_(mesh), device_(device), rows_(mesh.nodes[device].disk.read(all())) {}
   void crash() const {
     for (const Row& row : rows_) mesh_.nodes[device_].disk.put(row);
     mesh_.start(device_);

@@ -448,7 +448,8 @@ void free_at_holders(LogMesh& mesh, const StampResult& last) {
   const auto collector = static_cast<DeviceId>(mesh.nodes.size());
   for (LogMesh::Node& node : mesh.nodes) {
     if (node.device == 0) continue;
-    ASSERT_TRUE(node.log->acknowledge(LogMesh::acknowledgement(id.log, id.seq + 1, collector), node.now()).value);
+    ASSERT_TRUE(
+        node.log->acknowledge(LogMesh::acknowledgement(id.log, id.seq + 1, collector), node.now()).value);
   }
   mesh.run(5 * kSecond);
 }
@@ -586,8 +587,10 @@ TEST(RetryKey, IsFoundInALogThatTakesMinutesToComeBack) {
   StampResult answer = ask_slowly(retry);
   expect_in_doubt(answer);
   EXPECT_EQ(ask_slowly({}).error, "") << "with no key";
-  EXPECT_EQ(ask_slowly({.retry_key = LogMesh::nth_key(1000), .boot = mesh.nodes[0].boot}).error, "") << "captured now";
-  EXPECT_EQ(ask_slowly({.retry_key = LogMesh::nth_key(1001), .urgent = true, .at_call = true}).error, "") << "an alarm";
+  EXPECT_EQ(ask_slowly({.retry_key = LogMesh::nth_key(1000), .boot = mesh.nodes[0].boot}).error, "")
+      << "captured now";
+  EXPECT_EQ(ask_slowly({.retry_key = LogMesh::nth_key(1001), .urgent = true, .at_call = true}).error, "")
+      << "an alarm";
   while (answer.in_doubt && answer.id.empty()) answer = ask_slowly(retry);
   EXPECT_EQ(answer.id, issued[0].id) << "a second stamp, while a holder is returning the first";
 }

@@ -308,7 +308,8 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   EXPECT_THAT(mesh.stamp_many(0, 1, true)[0].error,
               testing::HasSubstr(issued[0].id + ", whose record is now in the archive"));
   tell_all(300);
-  EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 1U) << "all but the name of its owner";
+  EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 2U) << "all but the name of its owner, and where the log ended";
+  EXPECT_TRUE(mesh.nodes[1].disk.rows.contains(memory_key(log_key(Table::index, log))));
   EXPECT_LT(mesh.nodes[1].disk.bytes(), 300U * 20);
   EXPECT_EQ(mesh.disks_with(mesh.await(mesh.stamp(0))), 3);
 }

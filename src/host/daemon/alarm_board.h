@@ -77,7 +77,8 @@ class AlarmBoard {
   /// A digest of the id, the label and the data, so a false copy hides no true one.
   using Key = std::uint64_t;
 
-  /// A proof that is arriving. A cable may reorder and lose its pieces, and the next list asks for them again.
+  /// A proof that is arriving. A cable may reorder and lose its pieces, and the next list asks for them
+  /// again.
   struct Partial {
     Key key = 0;
     std::vector<Bytes> pieces;

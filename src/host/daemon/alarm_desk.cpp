@@ -37,7 +37,7 @@ void AlarmDesk::review(HostTime now) {
   constexpr Nanos kWaitForTime = 30 * kSecond;
   if (!recall_ && !is_gateway()) return;
   if (!recall_) {
-    recall_.emplace(platform_.archive_folder(), device_.roster());
+    recall_.emplace(platform_.archive_folder(), device_.roster(), !platform_.shares_archive());
     courier_.emplace(device_.roster(), device_.boot(), Uptime{now.ns});
     recall_by_ = now + kWaitForTime;
   }

@@ -43,7 +43,7 @@ class AlarmRecall::Follower {
   Follower(std::filesystem::path folder, std::shared_ptr<Shared> shared)
       : folder_(std::move(folder)), shared_(std::move(shared)) {}
 
-  void run() {
+  void run(bool follows) {
     constexpr std::chrono::seconds kLookEvery{5};
     std::unique_lock lock(shared_->mutex);
     for (std::string told; !shared_->stopping;
@@ -58,6 +58,7 @@ class AlarmRecall::Follower {
         if (std::exchange(told, error.what()) != error.what())
           spdlog::warn("alarms that are only in the archive may be missing from the page: {}", told);
       }
+      if (!follows) return;
       lock.lock();
     }
   }
@@ -110,11 +111,11 @@ class AlarmRecall::Follower {
   std::optional<archive::Cursor> seen_;
 };
 
-AlarmRecall::AlarmRecall(std::filesystem::path archive, RosterPtr roster) {
+AlarmRecall::AlarmRecall(std::filesystem::path archive, RosterPtr roster, bool follows) {
   shared_->roster = std::move(roster);
   if (archive.empty()) return;
   std::packaged_task<void()> task(
-      [follower = Follower(std::move(archive), shared_)]() mutable { follower.run(); });
+      [follower = Follower(std::move(archive), shared_), follows]() mutable { follower.run(follows); });
   ended_ = task.get_future();
   std::thread(std::move(task)).detach();
 }

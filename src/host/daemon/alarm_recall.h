@@ -20,7 +20,7 @@ class AlarmRecall {
     bool was_there = false;  ///< When the archive was first seen.
   };
 
-  AlarmRecall(std::filesystem::path archive, RosterPtr roster);
+  AlarmRecall(std::filesystem::path archive, RosterPtr roster, bool follows);
   /// It does not wait long for a disk that has stalled.
   ~AlarmRecall();
   AlarmRecall(const AlarmRecall&) = delete;

@@ -112,6 +112,8 @@ class Platform {
   virtual void archive(ArchiveBatch&& /*batch*/) {}
   /// Where a gateway keeps its archive. Empty if that is not known.
   [[nodiscard]] virtual std::filesystem::path archive_folder() const { return {}; }
+  /// Other gateways write there too, so what comes after the start need not have come to this one.
+  [[nodiscard]] virtual bool shares_archive() const { return false; }
   virtual void send_cable(const CableMessage& /*message*/) {}
 
   /// Adds what it knows to a report: warnings, and counts.

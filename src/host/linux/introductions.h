@@ -11,7 +11,8 @@ namespace meshtime {
 
 /// They cannot check its messages until they have the roster's updates up to that key, and those prove
 /// themselves. The device is given none that changes the voters, whom the far side of a fall may not hear.
-/// From such a one on, they are only kept here, for the keys that they name.
+/// From such a one on, they are only kept here, for the keys that they name. So are those of another
+/// branch of the roster.
 class Introductions {
  public:
   /// Gives the device one update, and returns the roster that it then has.
@@ -28,10 +29,13 @@ class Introductions {
 
  private:
   [[nodiscard]] const Roster& newest(const Roster& roster) const;
-  /// Returns the version that it then knows.
-  std::uint32_t follow(ByteView bytes, const Roster& roster, const Install& install);
+  /// These two return the version after which to ask for the next update. Absent if that is no use.
+  std::optional<std::uint32_t> follow(ByteView bytes, const Roster& roster, const Install& install);
+  std::optional<std::uint32_t> follow_branch(ByteView bytes, std::uint32_t version, const Digest& previous,
+                                             const Roster& roster);
 
   RosterPtr ahead_;
+  std::vector<RosterPtr> branches_;
   Digest head_{};
   std::uint32_t needed_ = 0;     ///< From this version on, it is a gateway with its newest key.
   std::deque<Address> offered_;  ///< Only these are sent updates.

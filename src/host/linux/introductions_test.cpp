@@ -59,6 +59,32 @@ TEST_F(IntroductionsTest, AForgedUpdateNamesNoGuest) {
   EXPECT_TRUE(far_end.guests(*far_roster).empty());
 }
 
+TEST_F(IntroductionsTest, AGatewayThatOnlyAnotherBranchKnowsIsAGuest) {
+  for (const int own_updates : {1, 3, 6}) {
+    const RosterPtr fork = far_roster;
+    const RosterPtr needed =
+        rotated(*authority.rename(*authority.rename(*fork, {{1, "fan"}}), {{2, "pump"}}));
+    for (int i = 0; i < own_updates; ++i)
+      far_roster = authority.rename(*far_roster, {{3, "post " + std::to_string(i)}});
+    const Digest before = far_roster->head();
+    far_end = {};
+    for (int time = 0; time < 2; ++time) introduce(*needed, far);
+    EXPECT_EQ(far_roster->head(), before);
+    EXPECT_EQ(far_end.guests(*far_roster), std::vector({std::pair(DeviceId{0}, test_key(100).public_key)}));
+    EXPECT_TRUE(far_end.guests(*authority.revoke(*far_roster, std::array<DeviceId, 1>{0})).empty());
+    far_roster = fork;
+  }
+}
+
+TEST_F(IntroductionsTest, AnotherBranchBringsBackNoKeyThatThisOneHasEnded) {
+  const RosterPtr other = authority.set_gateways(*far_roster, std::array<DeviceId, 1>{2}, true);
+  far_roster = authority.set_gateways(*far_roster, std::array<DeviceId, 1>{0}, false);
+  introduce(*authority.set_gateways(*authority.set_gateways(*other, std::array<DeviceId, 1>{0}, false),
+                                    std::array<DeviceId, 1>{0}, true),
+            far);
+  EXPECT_EQ(far_end.guests(*far_roster), std::vector({std::pair(DeviceId{2}, test_key(2).public_key)}));
+}
+
 TEST_F(IntroductionsTest, AStrangerIsSentNothing) {
   const Digest before = far_roster->head();
   introduce(*rotated(*far_roster), Address::parse("192.0.2.9", 1));

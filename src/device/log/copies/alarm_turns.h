@@ -53,7 +53,9 @@ class AlarmTurns {
   }
   /// The alarms that had found no way out, and reached their first gateway no earlier than this. The ways to
   /// others may have opened too, and not be known yet.
-  [[nodiscard]] RangeSet got_out_since(Uptime then) const { return got_out_at_ < then ? RangeSet() : got_out_; }
+  [[nodiscard]] RangeSet got_out_since(Uptime then) const {
+    return got_out_at_ < then ? RangeSet() : got_out_;
+  }
   /// Whether the gateways that are known will not do, so that another should be sought.
   [[nodiscard]] bool have_failed(const Archives& archives) const;
 

@@ -67,7 +67,7 @@ class NearCopies {
     Uptime no_witness_until;  ///< It has failed to bear out an entry that another did.
     Uptime tight_until;       ///< It has no room to spare for archived entries.
     Nanos tight_for = 0;
-    Seq told = 0;  ///< It has heard that this start's entries before this are clear.
+    Seq told = 0;             ///< It has heard that this start's entries before this are clear.
     bool disk_fails = false;  ///< That is why it is as good as `full`.
   };
   struct Ask {

@@ -43,7 +43,10 @@ void TryFinder::open() {
     if (is_read && !result.rows[0].empty()) row_ = result.rows[0][0].value;
     Reader in(row_);
     const bool was_forgetful = in.byte() != 0;
-    for (heeded_.clear(); in.ok() && !in.rest().empty();) heeded_.push_back({in.word<BootId>(), in.varint()});
+    for (heeded_.clear(); in.ok() && !in.rest().empty();) {
+      const auto boot = in.word<BootId>();
+      heeded_.emplace_back(boot, in.varint());
+    }
     if (!is_read || was_forgetful || !in.ok()) note_loss();
   });
 }

@@ -20,8 +20,8 @@ std::vector<RetryKey> keys_of(const StampRequest& request);
 std::vector<EventName> names_of(const StampRequest& request);
 
 /// A search holds up all later stamps. So a miss is looked up again only while entries are coming back, and
-/// for at most `CatchUp::kLongestWait`, unless the event is no alarm, and the whole log may soon be back or is
-/// held up within reach.
+/// for at most `CatchUp::kLongestWait`, unless the event is no alarm, and the whole log may soon be back or
+/// is held up within reach.
 class TryFinder {
  public:
   /// With no try, `unsure` says that one may exist all the same.
@@ -86,8 +86,8 @@ class TryFinder {
   Deadline look_at_;
   Uptime cut_off_;
   bool opened_ = false;
-  bool loss_noted_ = false;  ///< That with which this start began.
-  bool has_heeded_ = false;  ///< In this start. A liar could make up ends for ever.
+  bool loss_noted_ = false;                     ///< That with which this start began.
+  bool has_heeded_ = false;                     ///< In this start. A liar could make up ends for ever.
   std::vector<std::pair<BootId, Seq>> heeded_;  ///< See `Restorer::erased_ends`. The latest are last.
   Bytes row_{0};
   Uptime forgetful_until_;

@@ -76,21 +76,21 @@ struct LogState {
   RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
   RangeSet spared;         ///< Holders may have receipts of these that this disk lacks. See `spared_at`.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
-  RangeSet past_ration;  ///< Those of `urgent` that go ahead of nothing on the air.
+  RangeSet past_ration;                  ///< Those of `urgent` that go ahead of nothing on the air.
   std::vector<BootId> follows;           ///< The logs that it follows, if it has come back from holders.
 
   // These are not saved.
-  RangeSet unwritten;          ///< Those of `stored` whose writes have not been synced.
-  RangeSet unread;             ///< The disk failed when these were last read.
-  RangeSet awaited;            ///< Their receipts are being sought.
-  RangeSet uncollected;        ///< Their receipts came after the last collector began to read.
-  RangeSet unflushed;          ///< The disk would not take their receipts for that collector.
-  RangeSet rewitnessed;        ///< They have gained receipts since they were last read for an archive.
-  RangeSet bettered;           ///< Those of them that an archive is owed even if it has two receipts.
-  RangeSet oversize;           ///< Too long for any message.
+  RangeSet unwritten;    ///< Those of `stored` whose writes have not been synced.
+  RangeSet unread;       ///< The disk failed when these were last read.
+  RangeSet awaited;      ///< Their receipts are being sought.
+  RangeSet uncollected;  ///< Their receipts came after the last collector began to read.
+  RangeSet unflushed;    ///< The disk would not take their receipts for that collector.
+  RangeSet rewitnessed;  ///< They have gained receipts since they were last read for an archive.
+  RangeSet bettered;     ///< Those of them that an archive is owed even if it has two receipts.
+  RangeSet oversize;     ///< Too long for any message.
   /// Its row lacked the entries from here on, so `keys` may leave theirs out.
   std::optional<Seq> keys_in_doubt_from;
-  bool may_be_cut = false;     ///< Its row is of version 3, which forgot ranges, and `stored` has many.
+  bool may_be_cut = false;  ///< Its row is of version 3, which forgot ranges, and `stored` has many.
   Uptime fresh_damage_until;
   std::uint64_t last_put = 0;  ///< Changes whenever an entry is put.
   std::size_t unsaved = 0;     ///< Changes since its row was last given to the disk.
