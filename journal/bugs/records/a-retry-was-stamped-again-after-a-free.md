@@ -16,6 +16,8 @@ A holder keeps the index row of each issuer's latest log, and says where that en
 
 That also narrows U32, a disk that is put back to before a try: it is now unmarked only if no neighbour has ever held that try or a later entry. Marking the first hour of every start would close the rest, but take UTC from every keyed stamp after each sound restart.
 
+Another tester then found a second way. A stamp was freed, and the gateway that had it lost its archive or its role. The device still had the key, and rightly stamped again rather than call the first archived, but with no mark. Such a key now marks it, as does one from 0.4.
+
 ## What failed
 
 Keeping the last entry itself would be proof, and need no new field. But `--free` would then never empty a holder, so it was not built.

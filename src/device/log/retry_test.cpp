@@ -476,6 +476,19 @@ TEST(PossibleRetry, IsSignedIfHoldersHaveErasedATryThatTheDiskLacks) {
   }
 }
 
+TEST(PossibleRetry, IsSignedIfTheKeyIsOfAnErasedTryThatNoArchiveMayHave) {
+  LogMesh mesh(4, 1, {3});
+  mesh.run(30 * kSecond);
+  const StampRequest event{.retry_key = RetryKey{1}, .at_call = true};
+  ASSERT_FALSE(is_marked(ask(mesh, event)));
+  mesh.run(30 * kSecond);
+  ASSERT_TRUE(collect_from(mesh, {0, mesh.nodes[0].boot}, 1, 4));
+  mesh.run(10 * kSecond);
+  ASSERT_TRUE(ask(mesh, event).settled);
+  mesh.install(LogMesh::authority().set_gateways(*mesh.roster, {{3}}, false));
+  EXPECT_TRUE(is_marked(ask(mesh, event)));
+}
+
 TEST(PossibleRetry, IsNotSignedAfterEachStartForTheSameErasedTry) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 1);

@@ -309,7 +309,7 @@ void Pruner::end() {
         if (!stays && result.rows.size() == 2 && result.rows[0].empty() && !result.skipped_rows &&
             store_.logs().contains(log) && store_.state(log).last_put == last_put) {
           std::vector<Bytes> keys =
-              keep_only_row(log) ? std::vector{log_key(Table::checkpoints, log)} : store_.forget(log);
+              keep_only_row(log) ? std::vector<Bytes>{log_key(Table::checkpoints, log)} : store_.forget(log);
           for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
           context_.disk.write_alone(std::move(keys), {}, [](DiskResult&) {});
         }

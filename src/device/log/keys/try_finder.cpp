@@ -138,21 +138,22 @@ void TryFinder::on_rows(Search search, const std::vector<KeyRange>& reads, const
 }
 
 void TryFinder::load(Search search, const StampId& id, bool is_exact) {
-  store_.load(id.log, {id.seq, id.seq + 1}, Check::signature,
-              [this, id, is_exact, search = std::move(search)](Seq, std::optional<StoredEntry> stored) {
-                const LogState& state = store_.state(id.log);
-                const bool erased = state.erased.contains(id.seq);
-                const bool is_kept =
-                    (state.archived() | (state.collected - state.withdrawn)).contains(id.seq);
-                if (!stored && erased && is_kept && is_exact)
-                  return search.found(EarlierTry{.id = id, .archived = true}, false);
-                if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
-                const Stamp& stamp = stored->entry.stamps[id.index];
-                if (stamp.digest != search.request.digest || stamp.label != search.request.label ||
-                    context_.is_anothers(stored->entry))
-                  return on_miss(search, false);
-                search.found(EarlierTry{id, std::move(stored)}, false);
-              });
+  store_.load(
+      id.log, {id.seq, id.seq + 1}, Check::signature,
+      [this, id, is_exact, search = std::move(search)](Seq, std::optional<StoredEntry> stored) mutable {
+        const LogState& state = store_.state(id.log);
+        const bool erased = state.erased.contains(id.seq);
+        const bool is_kept = (state.archived() | (state.collected - state.withdrawn)).contains(id.seq);
+        if (!stored && erased && is_kept && is_exact)
+          return search.found(EarlierTry{.id = id, .archived = true}, false);
+        search.has_key = search.has_key || (!stored && erased);
+        if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
+        const Stamp& stamp = stored->entry.stamps[id.index];
+        if (stamp.digest != search.request.digest || stamp.label != search.request.label ||
+            context_.is_anothers(stored->entry))
+          return on_miss(search, false);
+        search.found(EarlierTry{id, std::move(stored)}, false);
+      });
 }
 
 void TryFinder::on_miss(Search search, bool met_damage) {
@@ -168,7 +169,7 @@ void TryFinder::on_miss(Search search, bool met_damage) {
     search.give_up_at = std::max(search.give_up_at, std::min(limit, context_.now + kLongestLull));
   if (context_.now >= search.give_up_at || search.began < cut_off_ ||
       (search.settled && is_settled() && !may_mend))
-    return search.found(std::nullopt, met_damage || may_have_missed());
+    return search.found(std::nullopt, met_damage || search.has_key || may_have_missed());
   restorer_.hurry(context_.now + 2 * kLookAgainAfter);
   waiting_.push_back(std::move(search));
   look_at_.no_later_than(context_.now + kPollEvery);

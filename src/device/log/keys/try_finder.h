@@ -62,6 +62,7 @@ class TryFinder {
     Nanos stall = 0;  ///< The longest that the disk has held up a look. Nothing could be logged meanwhile.
     bool settled = false;    ///< Nothing was coming back when this look began.
     bool rechecked = false;  ///< It has met damage, and had that looked into.
+    bool has_key = false;    ///< Of an erased entry that may be in no archive, or another event's.
   };
 
   [[nodiscard]] bool is_settled() const;
