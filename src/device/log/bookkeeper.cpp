@@ -59,6 +59,11 @@ void Bookkeeper::take_over(const Place& place, std::optional<DeviceId> lead) {
   sender.wake(place.log);
 }
 
+void Bookkeeper::take_back(const LogId& log, const RangeSet& places) {
+  ledger.note_still_owed(log, places);
+  if (ledger.duty_to(log) == Duty::heir) sender.wake(log);
+}
+
 void Bookkeeper::on_copy_lost() {
   near.wake();
   sender.wake();

@@ -60,12 +60,11 @@ class Bookkeeper {
            [this](const net::Path& but_for) { return network.surroundings.signed_lists(but_for); },
        .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); },
        .on_handed_over = [this](const Place& place, std::optional<DeviceId> lead) { take_over(place, lead); },
-       .spread =
-           [this](const LogId& log, bool freshly) {
-             return freshly ? ledger.freshly_spread(log) : ledger.proven_spread(log);
-           },
-       .confirm = [this](const Place& place,
-                         std::function<void()> then) { clearance.confirm(place, std::move(then)); }}};
+       .on_still_owed = [this](const LogId& log, const RangeSet& places) { take_back(log, places); },
+       .spread = [this](const LogId& log) { return ledger.spread_for_its_vehicle(log); },
+       .confirm = [this](const Place& place, std::function<void(RangeSet)> then) {
+         clearance.confirm_for_a_vehicle(place, std::move(then));
+       }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
   HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
                     ledger,  archive_watch};
@@ -77,7 +76,8 @@ class Bookkeeper {
                 archive_watch, watch,
                 ledger,        [this] {
         return issuer.sign_checkpoint(); }};
-  Clearance clearance{context, ledger, watch, hand_over, archive_watch};
+  NearProofs near_proofs{context, store, replicator, watch};
+  Clearance clearance{context, replicator, archives, ledger, watch, hand_over, near_proofs};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
   StampIssuer issuer{context, store, near, watch, holder, finder, [this](const Checkpoint& checkpoint) {
@@ -90,6 +90,7 @@ class Bookkeeper {
   void on_damage(const LogId& log);
   void inherit(const LogId& log);
   void take_over(const Place& place, std::optional<DeviceId> lead);
+  void take_back(const LogId& log, const RangeSet& places);
   void on_copy_lost();
   void on_shrunk(DeviceId neighbour);
   void on_checkpoint(const Checkpoint& checkpoint);

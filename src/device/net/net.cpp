@@ -37,7 +37,8 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   if (notice == Notice::call && body.size() > 1) lifeline.on_call(from, static_cast<Lifeline::Wish>(body[1]));
   if (notice == Notice::knocks) joining.on_notice(from, body);
   if (notice == Notice::neighbours) surroundings.on_list(from, body.subspan(1));
-  if (notice == Notice::opening && body.size() > 1) on_opening(std::min(body[1], kHopsOfAnOpening));
+  if (notice == Notice::opening && body.size() > 1)
+    on_opening({std::min(body[1], kHopsOfAnOpening), context_.now - (body.size() > 2 ? body[2] : 0) * kSecond});
 }
 
 void Net::on_delivery(const Delivery& delivery) {
@@ -45,23 +46,26 @@ void Net::on_delivery(const Delivery& delivery) {
   questions.on_delivery(delivery);
 }
 
-void Net::on_opening(std::uint8_t hops_left) {
+// News that was put off is dated, so it is no news to those that had it at once.
+void Net::on_opening(Opening opening) {
   if (context_.now >= settled_until_ && !surroundings.knows_all()) return;
-  if (context_.now < next_opening_ - kOpeningsApart + kOpeningEchoes) {
-    if (hops_left < opening_hops_ + kHopsOfAShortCut) return;
+  if (last_opening_ && opening.at < last_opening_->at + kOpeningEchoes) {
+    if (opening.hops_left < last_opening_->hops_left + kHopsOfAShortCut) return;
+    last_opening_->hops_left = opening.hops_left;
   } else {
-    waiting_opening_ = hops_left = std::max(hops_left, waiting_opening_.value_or(0));
+    const Opening waiting = waiting_opening_.value_or(opening);
+    waiting_opening_ = opening = {std::max(opening.hops_left, waiting.hops_left), std::max(opening.at, waiting.at)};
     if (context_.now < next_opening_) return;
-    waiting_opening_.reset();
+    last_opening_ = std::exchange(waiting_opening_, std::nullopt);
     next_opening_ = context_.now + kOpeningsApart;
-    surroundings.note_opening(hops_left, context_.now);
+    surroundings.note_opening(opening.hops_left, opening.at);
     owner_.on_opening();
   }
-  opening_hops_ = hops_left;
-  if (hops_left-- == 0 || context_.is_vehicle(context_.self())) return;
-  (void)context_.air.send({.kind = MessageKind::uplink,
-                           .priority = Priority::health,
-                           .body = {static_cast<std::uint8_t>(Notice::opening), hops_left}});
+  if (opening.hops_left == 0 || context_.is_vehicle(context_.self())) return;
+  Bytes body{static_cast<std::uint8_t>(Notice::opening), static_cast<std::uint8_t>(opening.hops_left - 1)};
+  if (const Nanos seconds = (context_.now - opening.at) / kSecond; seconds > 0)
+    body.push_back(static_cast<std::uint8_t>(std::min<Nanos>(seconds, UINT8_MAX)));
+  (void)context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = std::move(body)});
 }
 
 void Net::on_advert(DeviceId from, ByteView body, bool is_answer) {
@@ -121,8 +125,8 @@ void Net::run() {
   if (context_.now < settled_until_ || surroundings.knows_all()) settled_until_ = context_.now + kLongPause;
   const Surroundings::Meeting met = surroundings.take_meeting();
   if (met != Surroundings::Meeting::none) routes.tell_again();
-  if (met == Surroundings::Meeting::stranger) on_opening(kHopsOfAnOpening);
-  if (waiting_opening_) on_opening(0);
+  if (met == Surroundings::Meeting::stranger) on_opening({kHopsOfAnOpening, context_.now});
+  if (waiting_opening_) on_opening(*waiting_opening_);
   surroundings.run();
   routes.run();
   lifeline.run();

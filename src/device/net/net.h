@@ -31,20 +31,25 @@ class Net {
   [[nodiscard]] Deadline next_timer() const;
 
  private:
+  struct Opening {
+    std::uint8_t hops_left = 0;
+    Uptime at;
+  };
+
   void deliver(Packet packet);
   void on_advert(DeviceId from, ByteView body, bool is_answer);
   [[nodiscard]] Nanos age_of(const Advert& advert) const;
   void on_round(Route& begun);
-  void on_opening(std::uint8_t hops_left);
+  void on_opening(Opening opening);
   [[nodiscard]] Health completed(Health health) const;
   [[nodiscard]] Checkup checkup(bool in_detail) const;
 
   Context& context_;
   Owner owner_;
   bool has_heard_a_fresh_round_ = false;
-  std::optional<std::uint8_t> waiting_opening_;  ///< The hops left of one that came too soon after the last.
+  std::optional<Opening> last_opening_;
+  std::optional<Opening> waiting_opening_;  ///< It came too soon after the last.
   Uptime next_opening_;
-  std::uint8_t opening_hops_ = 0;  ///< Those that the last had left.
   Uptime
       settled_until_;  ///< It has met its neighbours, and no pause since has been long enough to forget them.
 

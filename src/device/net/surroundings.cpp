@@ -131,7 +131,7 @@ void Surroundings::recall(const Path& strays) {
 }
 
 void Surroundings::note_opening(std::uint8_t hops, Uptime at) {
-  opened_at_ = at;
+  opened_at_ = std::max(opened_at_, at);
   opening_hops_ = hops;
   if (!is_unsurveyed() || hops == 0) return;
   ++edition_;

@@ -6,6 +6,10 @@ RangeSet at_the_surface(const LogState& state, Uptime since) {
   return (state.collected - state.withdrawn) | safely_archived(state.copies, since);
 }
 
+RangeSet out_of_the_mine(const LogState& state, bool has_one_outlet) {
+  return at_the_surface(state, kLongAgo) | (has_one_outlet ? state.archived() : RangeSet());
+}
+
 RangeSet freeable_at_holders(const LogState& state, Uptime since, bool collector_is_here) {
   const RangeSet vouched = held_once(state.copies, Copy::Kind::archive, since);
   const RangeSet collected = state.collected - state.withdrawn;
@@ -17,13 +21,12 @@ Assessment assess(const Facts& facts) {
   Assessment need{state, facts.stream, facts.duty <= Duty::vehicle, state.archived()};
   if (facts.duty == Duty::holder) return need;
   const RangeSet answered_for = need.own ? state.stored : state.stored & state.entrusted;
-  const auto underground = [&](Uptime since) {
-    const RangeSet places = answered_for - state.unwritten - at_the_surface(state, since);
-    // Nothing more could be done for these, and no client is told that they are clear.
-    return facts.is_small_mine ? places - held_once(state.copies, Copy::Kind::archive, since) : places;
-  };
-  need.exposed = underground(facts.recent_from) - facts.spread.proven;
-  need.unproven = need.exposed.empty() ? RangeSet() : need.exposed & underground(kLongAgo);
+  const RangeSet written = answered_for - state.unwritten;
+  const RangeSet surfaced = at_the_surface(state, facts.recent_from);
+  need.exposed = written - surfaced - facts.spread.fresh;
+  need.clear = (written - need.exposed) | ((state.erased & surfaced) - state.unrefillable());
+  if (!need.exposed.empty())
+    need.unproven = need.exposed - facts.spread.proven - out_of_the_mine(state, facts.has_one_outlet);
   need.unspread = need.unproven - facts.spread.enough;
   need.alarms = answered_for & state.urgent;
   need.deferred = facts.deferred;
@@ -38,9 +41,10 @@ Assessment assess(const Facts& facts) {
   return need;
 }
 
-bool Assessment::is_clear(Seq seq) const {
-  return own &&
-         ((state.stored - state.unwritten - exposed) | (state.erased - state.unrefillable())).contains(seq);
+std::optional<bool> Assessment::is_clear(Seq seq) const {
+  if (clear.contains(seq)) return true;
+  const bool may_be = (exposed - unspread).contains(seq) || (state.erased - state.unrefillable()).contains(seq);
+  return may_be ? std::nullopt : std::optional(false);
 }
 
 }  // namespace meshtime

@@ -46,7 +46,7 @@ TEST(Assess, AnEntryIsExposedUnlessRecentWordsOrAProofSayOtherwise) {
     const RangeSet proven = any_places(random, 0.3);
     const Facts facts{.state = state,
                       .duty = trial % 2 == 0 ? Duty::issuer : Duty::heir,
-                      .spread = {proven, proven | any_places(random, 0.3)},
+                      .spread = {proven, proven, proven | any_places(random, 0.3)},
                       .recent_from = Uptime{random.below(100)}};
     const Assessment need = assess(facts);
     for (Seq seq = 0; seq < kEntries; ++seq) {

@@ -3,31 +3,93 @@
 #include <algorithm>
 
 namespace meshtime {
+namespace {
 
-Uptime Clearance::seek_words(const Place& place) {
-  std::optional<Uptime> asked;
-  for (const Copy* copy : ledger_.awaited_proofs(place)) {
-    // A vehicle may have more holders than it needs, and one that is out of reach must not end the wait.
-    asked = context_.moves()
-                ? std::max(asked.value_or(kLongAgo), hand_over_.ask_to_assure(copy->device, place))
-                : std::min(asked.value_or(context_.now), holders_.ask_to_prove(*copy, place));
-  }
-  const bool needs_archives = ledger_.awaits_archives(place) && (asked || ledger_.is_clear(place) != true);
-  const Uptime of_archives = needs_archives ? archives_.ask_now(place.log) : kLongAgo;
-  return std::max(asked.value_or(kLongAgo), of_archives) + kLongestWait;
+constexpr Nanos kLongestWait = 20 * kSecond;
+constexpr Nanos kRestAfterSilence = 20 * kSecond;
+
+}  // namespace
+
+Nanos Clearance::longest_wait() const {
+  const net::Route* route = archives_.first();
+  const Nanos journey = route == nullptr ? 0 : 2 * replicator_.calm_hop() * route->advert.hops;
+  return std::clamp(journey, kUsualWait, kLongestWait);
 }
 
-void Clearance::confirm(const Place& place, std::function<void()> then) {
-  const Uptime until = waiting_.size() == kMaxWaiting ? kLongAgo : seek_words(place);
-  context_.now < until ? waiting_.push_back({place, std::move(then), until}) : then();
+Uptime Clearance::seek_archives(const Waiting& one) {
+  if (inventory_.is_out) return inventory_.asked + longest_wait();
+  const bool has_been_asked = inventory_.asked >= one.since && inventory_.place.log == one.place.log;
+  if (has_been_asked || context_.now < inventory_.rest_until) return kLongAgo;
+  const auto on_answer = [this](const Archives::Result& result) {
+    inventory_.is_out = false;
+    if (result.answered) ledger_.note_inventory(inventory_.place.log, result.fresh);
+    if (!result.answered || context_.now - inventory_.asked > longest_wait())
+      inventory_.rest_until = context_.now + kRestAfterSilence;
+  };
+  if (!archives_.survey(one.place.log, {one.place.seq, one.place.seq}, {}, on_answer)) return kLongAgo;
+  inventory_ = {one.place, context_.now, true};
+  return context_.now + longest_wait();
+}
+
+Uptime Clearance::seek_proofs(const Waiting& one) {
+  std::optional<Uptime> asked;
+  for (const Copy* copy : ledger_.awaited_proofs(one.place, one.since)) {
+    // A vehicle may have more holders than it needs, and one that is out of reach must not end the wait.
+    asked = context_.moves()
+                ? std::max(asked.value_or(kLongAgo), hand_over_.ask_to_assure(copy->device, one.place))
+                : std::min(asked.value_or(context_.now), holders_.ask_to_prove(*copy, one.place));
+  }
+  return asked.value_or(kLongAgo) + kUsualWait;
+}
+
+Uptime Clearance::seek_words(const Waiting& one) {
+  if (one.place.log.device != context_.self()) return seek_proofs(one);
+  Uptime until = near_.seek(one.place, one.since, one.reads_on) + kUsualWait;
+  const Assessment need = ledger_.assess_since(one.place.log, one.since);
+  if (!need.exposed.contains(one.place.seq)) return until;
+  if (at_the_surface(need.state, kLongAgo).contains(one.place.seq))
+    until = std::max(until, seek_archives(one));
+  return std::max(until, seek_proofs(one));
+}
+
+void Clearance::await(Waiting one) {
+  one.until = context_.now + longest_wait();
+  if (waiting_.size() == kMaxWaiting || context_.now >= seek_words(one)) return one.then();
+  waiting_.push_back(std::move(one));
+}
+
+void Clearance::confirm(const StampId& stamp, std::function<void(const Verdict&)> then) {
+  if (stamp.log.device != context_.self()) return then({});
+  const bool goes_on =
+      context_.now - run_.answered <= kGapInARun && !run_.ends.due(context_.now) && stamp != run_.last;
+  const bool reads_on = goes_on || !waiting_.empty();
+  if (!goes_on) run_ = {context_.now};
+  run_.last = stamp;
+  const Place place{stamp.log, stamp.seq};
+  const auto answer = [this, place, since = run_.began, then = std::move(then)] {
+    if (since == run_.began) {
+      run_.answered = context_.now;
+      run_.ends.no_later_than(context_.now + kLongestRun);
+    }
+    then({ledger_.assess_since(place.log, since).is_clear(place.seq), near_.copies_of(place, since)});
+  };
+  await({place, run_.began, answer, reads_on});
+}
+
+void Clearance::confirm_for_a_vehicle(const Place& place, std::function<void(RangeSet)> then) {
+  await({place, context_.now, [this, log = place.log, since = context_.now, then = std::move(then)] {
+           then(ledger_.spread_for_its_vehicle(log, since));
+         }});
 }
 
 void Clearance::run() {
-  waiting_.remove_if([&](const Waiting& one) {
-    if (context_.now < one.until && context_.now < seek_words(one.place)) return false;
-    one.then();
-    return true;
-  });
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto one = next++;
+    if (context_.now < one->until && context_.now < seek_words(*one)) continue;
+    const std::function<void()> then = std::move(one->then);
+    waiting_.erase(one);
+    then();
+  }
 }
 
 Deadline Clearance::next_timer() const {

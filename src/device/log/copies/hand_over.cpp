@@ -2,13 +2,23 @@
 
 #include <algorithm>
 
+#include "common/base/invariant.h"
+#include "common/base/sorting.h"
+
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kMaxMet = 256;
 constexpr Nanos kPatience = 10 * kSecond;
 /// A far copy has mostly been made and proved by then.
 constexpr Nanos kAskAfter = kClearWithin / 3;
+/// A holder is asked at least so often about entries that have not got out, and has this long to answer.
+constexpr Nanos kAnswerWithin = HandOver::kFirstReview * 3 / 4;
+/// One that is silent so often by a way that the map shows is taken to be lost.
+constexpr int kMostSilences = 3;
+/// An assurance is renewed at this age, and one at a time. Where rounds renew it, it is asked for hourly.
+constexpr Nanos kRenewAfter = 3 * kClearWithin;
+constexpr Nanos kBetweenRenewals = 4 * kSecond;
+constexpr Nanos kReviewEvery = 10 * kSecond;
 
 }  // namespace
 
@@ -30,22 +40,19 @@ void HandOver::run() {
   if (ask_at_.due(context_.now)) {
     ask_at_ = context_.now + 2 * kSecond;
     for (const auto& [each, state] : store_.own_logs()) {
-      if (each.stream != Stream::stamps) continue;
-      note_relapses(each);
-      if (ask_at_.is_set()) ask_after(each);
+      if (each.stream == Stream::stamps && ask_at_.is_set()) ask_after(each);
     }
+    if (ask_at_.is_set() && context_.now >= renew_at_ && !replicator_.is_crowded()) renew_an_assurance();
   }
+  invariant((ask_at_.is_set() && pass_at_.is_set()) || !replicator_.is_idle(),
+            "a vehicle's debts have a timer, or a request out");
   if (context_.now >= trim_at_) forget_the_archived();
   for (const RadioPeer& peer : context_.peers()) {
-    const auto holds = [&](const auto& own) { return own.second.copy_at(peer.device, Copy::Kind::near); };
-    if (met_.size() < kMaxMet && std::ranges::any_of(store_.own_logs(), holds)) met_.insert(peer.device);
+    if (const auto contact = contacts_.find(peer.device); contact != contacts_.end())
+      contact->second.wanted_since.clear();
   }
-  if (context_.now < review_at_ || context_.peers().size() < kWantedReceipts || replicator_.is_crowded())
-    return;
-  review_every_ = copy_again() ? std::min(2 * review_every_, kLongestReview) : kFirstReview;
-  review_at_ = context_.now + review_every_;
-  met_.clear();
-  asked_.clear();
+  if (context_.now >= review_at_ && context_.peers().size() >= kWantedReceipts && !replicator_.is_crowded())
+    review();
 }
 
 void HandOver::pass_receipts(const LogId& log) {
@@ -79,26 +86,76 @@ void HandOver::ask_after(const LogId& log) {
   for (const Copy& copy : state.copies) {
     const RangeSet its = copy.kind == Copy::Kind::near ? copy.held & places : RangeSet();
     if (its.empty()) continue;
-    const Nanos age = context_.now - ledger_.birth_of(log, its.first());
-    const bool leads = holders_of(state, its.first(), context_.self())[0] == copy.device;
-    const auto asked = asked_.find({log, copy.device});
-    if ((!leads && age < 2 * wait) || (asked != asked_.end() && context_.now - asked->second < age / 3))
-      continue;
-    asked_[{log, copy.device}] = context_.now;
-    const std::optional<net::Heading> heading = topology_.route_to(copy.device);
-    if (!heading) continue;
-    ask_at_.clear();
-    replicator_.start(
-        {.heading = *heading, .priority = Priority::health, .log = log, .patience = kPatience},
-        [this, log, holder = copy.device, held = copy.held](const Replicator::Outcome& outcome) {
-          ask_at_ = context_.now;
-          const Statement* said = outcome.by(holder);
-          if (said == nullptr || said->logs.size() != 1) return;
-          if ((held - said->logs[0].held).empty()) met_.insert(holder);
-          store_.note_far(log, said->spread & held);
-        });
+    const RangeSet lacking = its - copy.assured;
+    const Seq first = lacking.empty() ? its.first() : lacking.first();
+    const Nanos age = context_.now - ledger_.birth_of(log, first);
+    if (age < 2 * wait && holders_of(state, first, context_.self())[0] != copy.device) continue;
+    const Uptime asked = contacts_[copy.device].asked.try_emplace(log, kLongAgo).first->second;
+    if (context_.now - asked < (lacking.empty() ? kAnswerWithin : std::min(age / 3, kAnswerWithin))) continue;
+    const bool may_be_relieved = context_.has_gateways() && !replicator_.is_crowded();
+    const Seq overdue = may_be_relieved ? ledger_.end_of_older(log, kFirstReview) : 0;
+    if (ask(copy.device, log, lacking & RangeSet(0, overdue))) return;
+  }
+}
+
+void HandOver::renew_an_assurance() {
+  renew_at_ = context_.now + kBetweenRenewals;
+  std::vector<std::tuple<Uptime, DeviceId, LogId>> due;
+  for (const auto& [log, state] : store_.own_logs()) {
+    const RangeSet resting = log.stream == Stream::stamps && !state.far.empty()
+                                 ? (state.far & state.stored) - at_the_surface(state, kLongAgo)
+                                 : RangeSet();
+    for (const Copy& copy : state.copies) {
+      if (copy.kind != Copy::Kind::near || (copy.assured & resting).empty()) continue;
+      Contact& contact = contacts_[copy.device];
+      const Nanos since_asked = context_.now - contact.asked.try_emplace(log, kLongAgo).first->second;
+      const bool is_old = context_.now - copy.said >= kRenewAfter || contact.silences > 0;
+      if (since_asked >= (is_old ? kAskAfter : HolderWatch::kAskEvery)) due.emplace_back(copy.said, copy.device, log);
+    }
+  }
+  sort_all(due);
+  for (const auto& [said, holder, log] : due) {
+    if (ask(holder, log, {})) return;
+  }
+}
+
+bool HandOver::ask(DeviceId holder, const LogId& log, RangeSet still_owed) {
+  Contact& contact = contacts_[holder];
+  contact.asked[log] = context_.now;
+  contact.wanted_since.no_later_than(context_.now);
+  const std::optional<net::Heading> heading = topology_.route_to(holder);
+  if (!heading) return false;
+  if (still_owed.ranges().size() > kMaxStatedRanges)
+    still_owed.remove({still_owed.ranges()[kMaxStatedRanges].first, still_owed.end()});
+  ask_at_.clear();
+  replicator_.start({.heading = *heading,
+                     .priority = Priority::health,
+                     .log = log,
+                     .request = {.still_owed = std::move(still_owed)},
+                     .patience = kPatience},
+                    [this, log, holder, held = store_.state(log).copy_at(holder, Copy::Kind::near)->held](
+                        const Replicator::Outcome& outcome) {
+                      ask_at_ = context_.now;
+                      on_answer(holder, log, held, outcome.by(holder));
+                    });
+  return true;
+}
+
+void HandOver::on_answer(DeviceId holder, const LogId& log, const RangeSet& held, const Statement* said) {
+  Contact& contact = contacts_[holder];
+  const LogState& state = store_.state(log);
+  if (said == nullptr || said->logs.size() != 1) {
+    if (replicator_.is_crowded() || ++contact.silences != kMostSilences) return;
+    ledger_.note_silence(holder);
+    again_[log] = again_[log] - held;
     return;
   }
+  contact.wanted_since.clear();
+  contact.silences = 0;
+  const RangeSet lost = ((held & said->covers(log)) - said->logs[0].held) - at_the_surface(state, kLongAgo);
+  if (const Copy* copy = state.copy_at(holder, Copy::Kind::near); copy != nullptr && !lost.empty())
+    store_.note_copy(log, copy->with(copy->held - lost));
+  ledger_.note_assurance(holder, log, said->spread);
 }
 
 Uptime HandOver::ask_to_assure(DeviceId holder, const Place& place) {
@@ -112,21 +169,13 @@ Uptime HandOver::ask_to_assure(DeviceId holder, const Place& place) {
                      .log = place.log,
                      .request = {.span = one, .compared = RangeSet(one)},
                      .patience = kPatience},
-                    [this, holder, place](const Replicator::Outcome& outcome) {
+                    [this, holder, place, then = context_.now](const Replicator::Outcome& outcome) {
                       const Statement* said = outcome.by(holder);
                       if (said == nullptr) return;
                       assuring_.erase(holder);
-                      ledger_.note_assurance(holder, place, said->spread);
+                      ledger_.note_fresh_assurance(holder, place, said->spread, then);
                     });
   return assuring_[holder] = context_.now;
-}
-
-// Its holders were relieved once two archives had these, and may be anywhere.
-void HandOver::note_relapses(const LogId& log) {
-  const LogState& state = store_.state(log);
-  const RangeSet out = at_the_surface(state, kLongAgo);
-  const RangeSet lost = std::exchange(out_[log], out) - out;
-  if (!lost.empty()) store_.doubt_copies(log, lost & ledger_.assess(log).unspread);
 }
 
 // Each visit adds a range for each holder, and the whole list is written with each entry.
@@ -135,22 +184,56 @@ void HandOver::forget_the_archived() {
   const auto is_left = [&](DeviceId holder) { return watch_.has_left(holder); };
   for (const auto& [log, state] : store_.own_logs())
     store_.forget_holders(log, safely_archived(state.copies, context_.now - kClearWithin), is_left);
+  std::erase_if(contacts_, [&](const auto& contact) {
+    const auto holds = [&](const auto& own) { return own.second.copy_at(contact.first, Copy::Kind::near); };
+    return std::ranges::none_of(store_.own_logs(), holds);
+  });
 }
 
-bool HandOver::copy_again() {
-  Seq left = kEntriesPerReview;
+RangeSet HandOver::abandoned(const LogId& log, const RangeSet& places) const {
+  const LogState& state = store_.state(log);
+  const RangeSet old = places & state.copied & state.held() & RangeSet(0, ledger_.end_of_older(log, kFirstReview));
+  if (old.empty()) return {};
+  std::vector<Copy> answering = state.copies;
+  std::erase_if(answering, [&](const Copy& copy) {
+    const auto contact = contacts_.find(copy.device);
+    return contact != contacts_.end() && contact->second.wanted_since.due(context_.now - kAnswerWithin);
+  });
+  return old - held_twice(answering, Copy::Kind::near);
+}
+
+RangeSet HandOver::unanswered(const LogId& log) const {
+  return context_.moves() ? abandoned(log, ledger_.assess(log).unspread) : RangeSet();
+}
+
+// Holders to which the map shows no way may be sound, and a vehicle must not copy its whole history at each
+// stop. So only those entries go without a pause whose holders are known to be lost, or were their first.
+void HandOver::review() {
+  review_at_ = context_.now + kReviewEvery;
+  const auto is_catching_up = [](const auto& own) {
+    return own.first.stream == Stream::stamps &&
+           (own.second.short_of_copies() & own.second.sendable()).count() >= kEntriesAtATime / 2;
+  };
+  const bool is_waiting = std::ranges::any_of(store_.own_logs(), is_catching_up);
+  if (is_waiting || copy_again([&](const LogId& log) { return unanswered(log) - again_[log]; })) {
+    review_at_ = context_.now;
+  } else if (context_.now >= doubts_at_) {
+    const auto in_doubt = [&](const LogId& log) {
+      const Assessment need = ledger_.assess(log);
+      return abandoned(log, need.unproven | ((need.exposed & need.state.far) - at_the_surface(need.state, kLongAgo)));
+    };
+    doubts_every_ = copy_again(in_doubt) ? std::min(2 * doubts_every_, kLongestReview) : kFirstReview;
+    doubts_at_ = context_.now + doubts_every_;
+  }
+}
+
+bool HandOver::copy_again(const std::function<RangeSet(const LogId&)>& wanted) {
+  Seq left = kEntriesAtATime;
   // The second lap takes those before the cursor.
   for (const Place from : {cursor_, Place{}}) {
     for (const auto& [log, state] : store_.own_logs()) {
       if (log.stream != Stream::stamps || log < from.log) continue;
-      // While it was off, two archives may have relieved its holders and then been lost.
-      const bool is_owed_there = ledger_.is_dated(log) || !context_.has_two_gateways();
-      std::vector<Copy> met = state.copies;
-      std::erase_if(met, [&](const Copy& copy) { return !is_owed_there || !met_.contains(copy.device); });
-      const Seq young = ledger_.end_of_older(log, kClearWithin);
-      const RangeSet unsure =
-          (ledger_.assess(log).unspread & state.copied & state.held() & RangeSet(0, young)) -
-          held_once(met, Copy::Kind::near);
+      const RangeSet unsure = wanted(log);
       RangeSet places;
       for (RangeSet::Range run = unsure.run_from(log == from.log ? from.seq : 0);
            run.first < run.end && left > 0; run = unsure.run_from(run.end)) {
@@ -160,10 +243,11 @@ bool HandOver::copy_again() {
       }
       if (places.empty()) continue;
       cursor_ = {log, places.end()};
+      again_[log] = again_[log] | places;
       store_.doubt_copies(log, places);
     }
   }
-  return left < kEntriesPerReview;
+  return left < kEntriesAtATime;
 }
 
 }  // namespace meshtime

@@ -129,7 +129,6 @@ TEST(HandOver, AVehicleCallsItsStampClearOnlyWhileItsFarCopiesAnswer) {
     EXPECT_EQ(road.get(kVehicle, issued.id).clear, true) << is_parked;
     for (const DeviceId holder : road.holders_of(issued))
       net::contains(near, holder) ? void() : road.stop(holder);
-    road.run(2 * Ledger::kProofIsFresh + kSecond);
     const bool is_called_clear = road.get(kVehicle, issued.id).clear == true;
     EXPECT_TRUE(!is_called_clear && !road.is_clear(issued)) << is_parked;
   }

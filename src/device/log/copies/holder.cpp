@@ -125,9 +125,16 @@ void Holder::on_request(net::Packet packet, Uptime woke) {
     store_.keep(*checkpoint);
   free(task);
   task->thread.log = log;
-  if (log.device == asker && context_.is_vehicle(asker) && !request.compared.empty())
-    return events_.confirm({log, request.compared.first()}, [this, task] { release(task); });
-  direct ? supply(task) : prove(task);
+  const bool is_its_vehicle = log.device == asker && context_.is_vehicle(asker);
+  if (is_its_vehicle && !request.still_owed.empty()) events_.on_still_owed(log, request.still_owed);
+  if (is_its_vehicle && !request.compared.empty()) {
+    return events_.confirm({log, request.compared.first()}, [this, task](RangeSet spread) {
+      task->just_proved = std::move(spread);
+      release(task);
+    });
+  }
+  if (!direct) request.span.end = std::min(request.span.end, request.span.first + 1);
+  direct && !request.wants_proof ? supply(task) : prove(task);
 }
 
 void Holder::await_sync(const TaskPtr& task) {
@@ -160,7 +167,7 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
         }
         task->stored_receipt = task->receipt.has_value();
         if (task->stored_receipt && task->request.wants_receipt && context_.is_vehicle(place.first.device)) {
-          store_.entrust(place.first, place.second);
+          store_.entrust(place.first, {place.second, place.second + 1});
           events_.on_handed_over({place.first, place.second}, task->request.lead);
         }
         // Each witness of a lost issuer brings its own receipt, and a vehicle its other holder's.
@@ -232,13 +239,14 @@ void Holder::supply(const TaskPtr& task) {
 }
 
 void Holder::prove(const TaskPtr& task) {
-  const RangeSet::Range span = task->request.span;
+  RangeSet::Range& span = task->request.span;
   if (span.first >= span.end) return release(task);
-  store_.load(task->thread.log, {span.first, span.first + 1}, Check::signature,
-              [this, task](Seq, const std::optional<StoredEntry>& stored) {
-                if (stored)
-                  task->proof = proof_of(*stored, task->request.nonce.value_or(0), context_.scheme());
-                release(task);
+  store_.load(task->thread.log, span, Check::signature,
+              [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
+                span.first = seq + 1;
+                const std::uint64_t nonce = task->request.nonce.value_or(0);
+                if (stored) task->proof = task->proof.value_or(0) + proof_of(*stored, nonce, context_.scheme());
+                prove(task);
               });
 }
 
@@ -262,7 +270,7 @@ Statement Holder::state(const Task& task) const {
   statement.proof = task.proof;
   statement.made_room = pruner_.has_lately_made_room();
   if (context_.is_vehicle(asked.device) && asked.device == task.challenge.asker && task.entries.empty())
-    statement.spread = events_.spread(asked, !task.request.compared.empty());
+    statement.spread = task.just_proved ? *task.just_proved : events_.spread(asked);
   if (task.request.lacking) statement.known_for = events_.known_for(task.challenge.asker);
   if (task.packet.heading.rule == net::Heading::Rule::away) {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());

@@ -59,10 +59,12 @@ class Holder {
     std::function<void(DeviceId, bool dead)> on_disk_state;
     /// A vehicle has left an entry here. See `Request::lead`.
     std::function<void(const Place&, std::optional<DeviceId> lead)> on_handed_over;
+    /// See `Request::still_owed`.
+    std::function<void(const LogId&, const RangeSet&)> on_still_owed;
     /// See `Statement::spread`.
-    std::function<RangeSet(const LogId&, bool freshly)> spread;
-    /// See `Clearance::confirm`.
-    std::function<void(const Place&, std::function<void()> then)> confirm;
+    std::function<RangeSet(const LogId&)> spread;
+    /// See `Clearance::confirm_for_a_vehicle`.
+    std::function<void(const Place&, std::function<void(RangeSet spread)> then)> confirm;
   };
 
   Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, Events events)
@@ -90,6 +92,7 @@ class Holder {
     std::optional<Receipt> receipt;
     bool stored_receipt = false;  ///< It was signed for an earlier request.
     std::optional<std::uint64_t> proof;
+    std::optional<RangeSet> just_proved;  ///< The far copies that have been, for a vehicle's client.
     Thread thread;
     BatchWriter supplied;
   };

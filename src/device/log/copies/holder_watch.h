@@ -44,7 +44,7 @@ class HolderWatch {
   void tell_all();
   /// A collector has freed entries, of which any neighbour may have a copy whose receipt was lost.
   void on_collected(const Acknowledgement& notice);
-  /// A gateway names the devices that it misses, which spares a battery most questions to far holders.
+  /// A far holder that a gateway misses is asked at once.
   void on_round(const net::Advert& advert);
   /// Gives the neighbours that hold the log a checkpoint of it.
   void share(const Checkpoint& checkpoint);
@@ -54,8 +54,10 @@ class HolderWatch {
 
   [[nodiscard]] bool is_due() const { return context_.now >= look_at_; }
 
-  /// How many copies an entry of any log on this disk is known to have now, this one included.
+  /// How many copies an entry of any log on this disk has by its holders' last words, this one included.
   [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
+  /// Whether it has been heard in the last few beacons.
+  [[nodiscard]] bool is_beaconing(DeviceId neighbour) const;
   /// Has a far holder prove this entry, unless it is being asked already. Returns since when it has been.
   Uptime ask_to_prove(const Copy& far, const Place& place);
   /// The far holders that have claimed an entry which they could not prove.
@@ -86,6 +88,8 @@ class HolderWatch {
     Uptime check_at;         ///< When a far holder is next asked, if entries depend on it.
     bool to_check = false;
     Uptime checked;
+    Uptime asked;  ///< For anything.
+    LogId checked_log;
     std::optional<Place> to_prove;  ///< In place of one by chance.
     std::optional<Place> page;      ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
@@ -132,7 +136,6 @@ class HolderWatch {
   std::optional<Place> any_that_depends_on(DeviceId far_holder);
   /// Whether a vehicle has stayed where it was at that time.
   [[nodiscard]] bool is_parked_since(Uptime then) const;
-  [[nodiscard]] bool is_silent_since(Uptime heard) const;
   /// In a crowd, the neighbours that hold its entries may not be those that the radio has chosen since.
   void seek_holders();
   void give_up(const Key& key);
@@ -149,7 +152,6 @@ class HolderWatch {
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
   Uptime looked_at_;
-  Uptime watched_until_;                ///< By a gateway.
   std::vector<Digest> just_collected_;  ///< The notices of the last visit, by their last entries.
   Uptime fresh_until_;
   bool hurried_ = true;

@@ -14,8 +14,6 @@ namespace {
 constexpr Nanos kSecondHand = Ledger::kArchiveWordIsFresh + 2 * kSecond;
 static_assert(kSecondHand > net::CablePeers::kFreshFor + net::CablePeers::kPeriod,
               "a lost peer shows by then");
-/// The entry is read between the word and the answer to a client, which may take a second.
-constexpr Nanos kProofLasts = Ledger::kProofIsFresh + kSecond;
 /// A silent archive is struck out this long after its last word. Until then the entries that no archive has
 /// ever had, which the same loss holds up, have the air.
 constexpr Nanos kStruckOutAfter = 5 * kClearWithin / 2;
@@ -45,10 +43,10 @@ bool Ledger::note_round(const net::Advert& advert, Nanos date) {
   const auto is_its = [&](const Copy& copy) {
     return is_archive(copy) && gateway_of(copy) == advert.gateway;
   };
-  if (context_.now - std::exchange(round_at_, context_.now) > kWordLasts) heard_again_at_ = context_.now;
   const Gateway last = std::exchange(gateways_[advert.gateway], {failed ? kLongAgo : began, advert.edition});
   const auto renewed = [&](const Copy& copy) {
-    if (!is_archive(copy) || (failed && is_its(copy))) return kLongAgo;
+    if (!is_archive(copy)) return copy.said;
+    if (failed && is_its(copy)) return kLongAgo;
     if (copy.edition == advert.edition && (is_its(copy) || copy.said != kLongAgo))
       return std::max(copy.said, began - (is_its(copy) ? 0 : kSecondHand));
     // It is no longer fresh, and lapses unless the archive says it again.
@@ -60,7 +58,19 @@ bool Ledger::note_round(const net::Advert& advert, Nanos date) {
     store_.date_copies(log, renewed);
     if (failed) strike_out(log, is_its);
   }
+  if (context_.moves() && advert.archiving) renew_assurances(advert);
   return last.is_struck_out && !failed;
+}
+
+// It names each only now and then, so no round makes up for those that were missed.
+void Ledger::renew_assurances(const net::Advert& advert) {
+  const auto renewed = [&](const Copy& copy) {
+    if (copy.kind != Copy::Kind::near) return copy.said;
+    if (std::ranges::any_of(advert.missing, [&](const net::Missing& run) { return run.has(copy.device); }))
+      return kLongAgo;
+    return copy.said >= context_.now - kWordLasts ? context_.now : copy.said;
+  };
+  for (const auto& [log, state] : store_.own_logs()) store_.date_copies(log, renewed);
 }
 
 bool Ledger::has_lapsed(const Copy& copy, const LogState& state) const {
@@ -116,10 +126,10 @@ RangeSet Ledger::note_far_word(const LogId& log, const Copy& far) {
   const RangeSet before = topology_.spread(store_.state(log), probably);
   store_.note_copy(log, far);
   const LogState& state = store_.state(log);
-  const RangeSet gained = (far.held & topology_.spread_among_holders(state, probably)) - before;
+  const RangeSet gained = (far.held & topology_.spread(state, probably)) - before;
   const auto is_not_another = [&](const Copy& one) { return one.kind != Copy::Kind::far || one.is_at(far); };
   const RangeSet paired =
-      gained.empty() ? gained : gained - topology_.spread_among_holders(state, probably, is_not_another);
+      gained.empty() ? gained : gained - topology_.spread(state, probably, is_not_another);
   for (auto& [device, audit] : audits_) {
     const Copy* other = state.copy_at(device, Copy::Kind::far);
     if (device == far.device) {
@@ -206,48 +216,73 @@ bool Ledger::is_in_doubt(DeviceId far_holder) const {
   return found == audits_.end() || found->second.silent || found->second.on_trial || found->second.failed;
 }
 
-Spread Ledger::spread(const LogId& log) const {
+Spread Ledger::spread(const LogId& log, Freshness needed) const {
+  if (context_.moves()) return spread_by_assurances(log, needed);
   const LogState& state = store_.state(log);
-  // A vehicle goes by its holders' words. Up to 0.6 it made far copies itself, which only a survey proved.
-  if (context_.moves())
-    return {surroundings_.trusts_survey() ? state.far : state.far - held_once(state.copies, Copy::Kind::far),
-            state.far};
-  const auto counts = [&](const Copy& copy) {
-    return copy.kind != Copy::Kind::far || !is_in_doubt(copy.device);
-  };
-  RangeSet proven = topology_.spread(state, Topology::Apart::surely, counts);
+  RangeSet unconfirmed;
   for (const auto& [device, audit] : audits_) {
     if (const auto places = audit.unconfirmed.find(log); places != audit.unconfirmed.end())
-      proven = proven - places->second;
+      unconfirmed = unconfirmed | places->second;
   }
-  return {proven, topology_.spread(state, Topology::Apart::probably)};
+  const auto stands = [&](const Copy& copy) { return copy.kind != Copy::Kind::far || !is_in_doubt(copy.device); };
+  const auto is_stale = [&](const Copy& copy) {
+    return copy.kind == Copy::Kind::far && stands(copy) && !has_proven(copy, log, needed);
+  };
+  const auto is_fresh = [&](const Copy& copy) { return stands(copy) && !is_stale(copy); };
+  using enum Topology::Apart;
+  const RangeSet unowed = log.stream == Stream::journal ? state.far : RangeSet();
+  const RangeSet proven = topology_.spread(state, surely, stands) - unconfirmed;
+  const RangeSet fresh = needed.is_strict || std::ranges::any_of(state.copies, is_stale)
+                             ? proven & topology_.spread(state, needed.is_strict ? surveyed : surely, is_fresh)
+                             : proven;
+  return {fresh | unowed, proven | unowed, topology_.spread(state, probably) | unowed};
 }
 
-Assessment Ledger::assess(const LogId& log, Duty duty, Uptime now) const {
+Spread Ledger::spread_by_assurances(const LogId& log, Freshness needed) const {
   const LogState& state = store_.state(log);
-  const Uptime recent_from = now - kWordLasts;
-  const bool may_matter =
-      duty != Duty::holder && !(state.stored - at_the_surface(state, recent_from)).empty();
+  if (log.stream == Stream::journal) return {state.far, state.far, state.far};
+  if (!needed.is_strict) return {assured_twice(state.copies, needed.holders), state.far, state.far};
+  std::vector<Copy> assured;
+  for (const Copy& copy : state.copies) {
+    if (const Assurance* word = assurance_of(copy, log, needed.holders))
+      assured.push_back(copy.with(copy.held & word->spread));
+  }
+  const RangeSet fresh = held_twice(assured, Copy::Kind::near);
+  return {fresh, state.far | fresh, state.far | fresh};
+}
+
+RangeSet Ledger::spread_for_its_vehicle(const LogId& log, std::optional<Uptime> asked) const {
+  const Spread known = spread(log, asked ? Freshness{*asked, *asked, true} : lasting_at(context_.now));
+  return store_.state(log).held() & known.fresh;
+}
+
+Assessment Ledger::assess(const LogId& log, Freshness needed) const {
+  const LogState& state = store_.state(log);
+  const Duty duty = duty_to(log);
+  const RangeSet underground =
+      duty == Duty::holder ? RangeSet() : state.stored - at_the_surface(state, needed.archives);
   Assessment need =
-      meshtime::assess({state, log.stream, duty, may_matter ? spread(log) : Spread{}, recent_from,
-                        context_.is_small_mine(), context_.has_gateways(), deferred(log, duty)});
+      meshtime::assess({state, log.stream, duty, underground.empty() ? Spread{} : spread(log, needed),
+                        needed.archives, has_one_outlet(), context_.has_gateways(), deferred(log, duty)});
+  if (const RangeSet spread = need.clear & underground; !spread.empty() && log.stream == Stream::stamps) {
+    RangeSet vouched = context_.moves() ? held_twice(state.copies, Copy::Kind::near) : RangeSet();
+    for (const Copy& copy : state.copies) {
+      if (copy.kind == Copy::Kind::far && has_proven(copy, log, needed)) vouched = vouched | copy.held;
+    }
+    invariant((spread - vouched).empty(), "what is clear has a proof, or two independent words");
+  }
   invariant((need.unspread - need.exposed).empty(), "what is owed a copy is reported as exposed");
   invariant(need.unspread.empty() || need.first_owed <= need.unspread.first(),
             "holders answer for all that is owed a copy");
   return need;
 }
 
-Ledger::Exposure Ledger::exposure_to_report() const {
-  const bool is_first = context_.now - heard_again_at_ < kHealthPeriod * 3 / 4;
-  return exposure(context_.now, is_first ? &Assessment::unproven : &Assessment::exposed);
-}
-
-Ledger::Exposure Ledger::exposure(Uptime now, RangeSet Assessment::*which) const {
+Ledger::Exposure Ledger::exposure(Uptime now) const {
   Exposure all;
   for (const auto& [log, state] : store_.logs()) {
     const Duty duty = duty_to(log);
     if (log.stream != Stream::stamps || duty == Duty::holder) continue;
-    const RangeSet places = assess(log, duty, now).*which;
+    const RangeSet places = assess(log, lasting_at(now)).exposed;
     if (places.empty()) continue;
     all.entries += places.count();
     // An heir cannot tell how long an entry was exposed before its issuer was lost.
@@ -257,66 +292,51 @@ Ledger::Exposure Ledger::exposure(Uptime now, RangeSet Assessment::*which) const
   return all;
 }
 
-bool Ledger::is_at_the_surface(const Place& place, Uptime since) const {
-  return at_the_surface(store_.state(place.log), since).contains(place.seq);
-}
-
-bool Ledger::has_proven(const Copy& far, const LogId& log, Nanos within) const {
+bool Ledger::has_proven(const Copy& far, const LogId& log, Freshness needed) const {
   const auto found = audits_.find(far.device);
-  return found != audits_.end() && found->second.proven_log == log &&
-         found->second.proven >= context_.now - within;
+  return found != audits_.end() && found->second.proven >= needed.holders &&
+         (!needed.is_strict || found->second.proven_log == log);
 }
 
-void Ledger::note_assurance(DeviceId holder, const Place& asked, const RangeSet& spread) {
-  std::erase_if(assurances_, [&](const auto& one) { return context_.now - one.second.said > kProofLasts; });
-  assurances_[{asked.log, holder}] = {asked.seq, spread, context_.now};
+void Ledger::note_assurance(DeviceId holder, const LogId& log, const RangeSet& spread) {
+  store_.note_assured(log, holder, spread);
+  store_.date_copies(log, [&](const Copy& copy) { return copy.is_at({holder}) ? context_.now : copy.said; });
 }
 
-const Ledger::Assurance* Ledger::assurance_of(const Copy& near, const LogId& log, Nanos within) const {
+void Ledger::note_silence(DeviceId holder) {
+  for (const auto& [log, state] : store_.own_logs()) {
+    if (log.stream == Stream::stamps) store_.note_assured(log, holder, {});
+  }
+}
+
+void Ledger::note_fresh_assurance(DeviceId holder, const Place& asked, const RangeSet& spread, Uptime then) {
+  std::erase_if(assurances_, [&](const auto& one) { return context_.now - one.second.said > kClearWithin; });
+  assurances_[{asked.log, holder}] = {asked.seq, spread, then};
+}
+
+// It may have been relieved by archives that are lost, and its vehicle may never have heard of those.
+void Ledger::note_still_owed(const LogId& log, const RangeSet& places) {
+  const LogState& state = store_.state(log);
+  const RangeSet out = has_one_outlet() ? state.archived() : at_the_surface(state, context_.now - kWordLasts);
+  store_.entrust(log, (places & state.held()) - out);
+}
+
+const Ledger::Assurance* Ledger::assurance_of(const Copy& near, const LogId& log, Uptime since) const {
   const auto found = assurances_.find({log, near.device});
-  return near.kind == Copy::Kind::near && found != assurances_.end() &&
-                 context_.now - found->second.said <= within
+  return near.kind == Copy::Kind::near && found != assurances_.end() && found->second.said >= since
              ? &found->second
              : nullptr;
 }
 
-RangeSet Ledger::freshly_spread(const LogId& log) const {
-  const LogState& state = store_.state(log);
-  std::vector<Copy> assured;
-  RangeSet stale;
-  for (const Copy& copy : state.copies) {
-    if (const Assurance* word = assurance_of(copy, log, kProofLasts))
-      assured.push_back(copy.with(copy.held & word->spread));
-    if (copy.kind == Copy::Kind::far && !has_proven(copy, log, kProofLasts)) stale = stale | copy.held;
-  }
-  return state.held() & spread(log).proven &
-         (context_.moves() ? held_twice(assured, Copy::Kind::near)
-                           : held_once(state.copies, Copy::Kind::far) - stale);
-}
-
-std::optional<bool> Ledger::is_clear(const Place& place) const {
-  const bool seems_clear = assess(place.log).is_clear(place.seq);
-  if (is_at_the_surface(place, context_.now - kArchiveWordIsFresh - kSecond)) return seems_clear;
-  if (seems_clear && freshly_spread(place.log).contains(place.seq)) return true;
-  const bool may_be =
-      seems_clear || is_at_the_surface(place, kLongAgo) || spread(place.log).enough.contains(place.seq);
-  return may_be ? std::nullopt : std::optional(false);
-}
-
-bool Ledger::awaits_archives(const Place& place) const {
-  return place.log.device == context_.self() && is_at_the_surface(place, kLongAgo) &&
-         !is_at_the_surface(place, context_.now - kArchiveWordIsFresh);
-}
-
-std::vector<const Copy*> Ledger::awaited_proofs(const Place& place) const {
+std::vector<const Copy*> Ledger::awaited_proofs(const Place& place, Uptime since) const {
   const LogState& state = store_.state(place.log);
-  if (is_at_the_surface(place, context_.now - kArchiveWordIsFresh) || duty_to(place.log) == Duty::holder)
-    return {};
-  const RangeSet afar = context_.moves() ? state.far : topology_.spread(state, Topology::Apart::surely);
+  if (duty_to(place.log) == Duty::holder) return {};
+  const RangeSet afar = context_.moves() ? state.far : topology_.spread(state, Topology::Apart::surveyed);
   if (!(afar & state.held()).contains(place.seq)) return {};
   const auto is_awaited = [&](const Copy& copy) {
-    if (!context_.moves()) return copy.kind == Copy::Kind::far && !has_proven(copy, place.log, kProofIsFresh);
-    const Assurance* word = assurance_of(copy, place.log, kProofIsFresh);
+    if (!context_.moves())
+      return copy.kind == Copy::Kind::far && !has_proven(copy, place.log, {since, since, true});
+    const Assurance* word = assurance_of(copy, place.log, since);
     return copy.kind == Copy::Kind::near &&
            (word == nullptr || (word->asked != place.seq && !word->spread.contains(place.seq)));
   };
@@ -353,7 +373,7 @@ std::uint64_t Ledger::overdue_copies() const {
 
 void Ledger::look_after(const LogId& log) {
   const LogState& state = store_.state(log);
-  const RangeSet out = context_.is_small_mine() ? state.archived() : at_the_surface(state, kLongAgo);
+  const RangeSet out = out_of_the_mine(state, has_one_outlet());
   if (!(state.entrusted & out).empty()) {
     const RangeSet rest = state.entrusted - out;
     store_.relieve(log, std::min(assess(log).first_owed, rest.empty() ? state.end : rest.first()), false);

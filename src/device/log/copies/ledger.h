@@ -23,9 +23,12 @@ class Ledger {
  public:
   /// An archive's word outlasts one lost round of its gateway's, and not two.
   static constexpr Nanos kWordLasts = 2 * kHealthPeriod + 16 * kSecond;
-  /// A client is told that a stamp is clear only on words as fresh as these.
+  /// The archives are not asked again about a log within this, unless a client waits.
   static constexpr Nanos kArchiveWordIsFresh = 25 * kSecond;
-  static constexpr Nanos kProofIsFresh = 2 * kSecond;
+  /// A far holder's proof outlasts the longest wait for its next.
+  static constexpr Nanos kProofLasts = 3 * kClearWithin;
+  /// A vehicle's holder watches its far copies itself, and need only be known to be there still.
+  static constexpr Nanos kAssuranceLasts = kGoneAfter;
 
   /// A vehicle gives the lead the other holder's receipt within this.
   static constexpr Nanos kHandedOverIn = 4 * kSecond;
@@ -35,7 +38,7 @@ class Ledger {
     bool silent = false;    ///< It left the last question unanswered.
     bool on_trial = false;  ///< Until its next check has ended, as each new one is.
     bool failed = false;    ///< Its last answer to a check was no proof.
-    Uptime proven = kLongAgo;
+    Uptime proven = kLongAgo;  ///< When it was asked for its last proof.
     LogId proven_log;  ///< With a proof it says what it has of that log, and of no other.
     /// Places that it would have spread together with another holder, which got them after it last spoke.
     std::map<LogId, RangeSet> unconfirmed;
@@ -75,8 +78,14 @@ class Ledger {
   void note_disk(DeviceId issuer, bool dead) {
     dead ? void(diskless_.insert(issuer)) : void(diskless_.erase(issuer));
   }
-  /// A holder of this vehicle's was asked about an entry, and gives its `freshly_spread` of that log.
-  void note_assurance(DeviceId holder, const Place& asked, const RangeSet& spread);
+  /// A holder of this vehicle's has said which places of a log it has far copies of.
+  void note_assurance(DeviceId holder, const LogId& log, const RangeSet& spread);
+  /// It does not answer, so it has taken all its assurances back.
+  void note_silence(DeviceId holder);
+  /// It was asked `then` about an entry, and has had its far copies of these places proved since.
+  void note_fresh_assurance(DeviceId holder, const Place& asked, const RangeSet& spread, Uptime then);
+  /// See `Request::still_owed`.
+  void note_still_owed(const LogId& log, const RangeSet& places);
   /// The log may have grown.
   void note_entries(const LogId& log);
   /// A vehicle has left an entry here, which is this device's to send on unless another `lead`s.
@@ -85,18 +94,17 @@ class Ledger {
   void run();
 
   [[nodiscard]] Duty duty_to(const LogId& log) const;
-  [[nodiscard]] Assessment assess(const LogId& log) const { return assess(log, duty_to(log), context_.now); }
-  [[nodiscard]] Exposure exposure(Uptime now) const { return exposure(now, &Assessment::exposed); }
+  /// For reports and for sending, by the words that have not lapsed.
+  [[nodiscard]] Assessment assess(const LogId& log) const { return assess(log, lasting_at(context_.now)); }
+  /// For a client, by what has been said of this very log since it `asked`.
+  [[nodiscard]] Assessment assess_since(const LogId& log, Uptime asked) const {
+    return assess(log, {asked, asked, true});
+  }
+  [[nodiscard]] Exposure exposure(Uptime now) const;
   /// The entries that have been short of their near copies for minutes, in a mine that could hold them.
   [[nodiscard]] std::uint64_t overdue_copies() const;
-  /// For a gateway. The first report after a silence goes before the archives can have been asked, so it
-  /// takes their old words.
-  [[nodiscard]] Exposure exposure_to_report() const;
-  /// The places whose far copies this device has proved.
-  [[nodiscard]] RangeSet proven_spread(const LogId& log) const { return spread(log).proven; }
-  /// Of those, the ones whose far holders have all just proved themselves. A vehicle needs two holders to
-  /// have just said so of their own far copies, as one may lie.
-  [[nodiscard]] RangeSet freshly_spread(const LogId& log) const;
+  /// For the vehicle whose log it is: the places whose far copies count, perhaps only since it `asked`.
+  [[nodiscard]] RangeSet spread_for_its_vehicle(const LogId& log, std::optional<Uptime> asked = {}) const;
   /// Whether it has seen the log's entries come, and so knows their ages.
   [[nodiscard]] bool is_dated(const LogId& log) const { return dated_.contains(log); }
   /// Nothing says how old an entry of another start is, so it is taken to be overdue.
@@ -113,14 +121,17 @@ class Ledger {
   /// Whether it is time to learn if others have got a vehicle's entries to the archives.
   [[nodiscard]] bool awaits_others(const LogId& log) const;
 
-  /// What a client is told. Absent if this device cannot tell: a word is not fresh, or is only one gateway's.
-  [[nodiscard]] std::optional<bool> is_clear(const Place& place) const;
-  /// Whether a fresh word of the archives' could make it clear, and is lacking.
-  [[nodiscard]] bool awaits_archives(const Place& place) const;
-  /// The far copies whose fresh proofs could, and are lacking. For a vehicle, its holders.
-  [[nodiscard]] std::vector<const Copy*> awaited_proofs(const Place& place) const;
+  /// The far copies, or for a vehicle the holders, whose words since then could make it clear, and are lacking.
+  [[nodiscard]] std::vector<const Copy*> awaited_proofs(const Place& place, Uptime since) const;
 
  private:
+  /// What a conclusion may rest on.
+  struct Freshness {
+    Uptime archives;  ///< No word from before counts.
+    Uptime holders;
+    /// Nor does a holder's of another log, or a distance that the survey does not bear out.
+    bool is_strict = false;
+  };
   struct Gateway {
     Uptime heard = kLongAgo;  ///< Its last round, unless that told of a failure.
     std::optional<std::uint16_t> edition;
@@ -143,9 +154,17 @@ class Ledger {
     Uptime asked = kLongAgo;  ///< When the archives last said what they have of it.
   };
 
-  [[nodiscard]] Assessment assess(const LogId& log, Duty duty, Uptime now) const;
-  [[nodiscard]] Exposure exposure(Uptime now, RangeSet Assessment::*which) const;
-  [[nodiscard]] Spread spread(const LogId& log) const;
+  [[nodiscard]] Freshness lasting_at(Uptime now) const {
+    return {now - kWordLasts, now - (context_.moves() ? kAssuranceLasts : kProofLasts)};
+  }
+  [[nodiscard]] Assessment assess(const LogId& log, Freshness needed) const;
+  [[nodiscard]] Spread spread(const LogId& log, Freshness needed) const;
+  [[nodiscard]] Spread spread_by_assurances(const LogId& log, Freshness needed) const;
+  [[nodiscard]] bool has_one_outlet() const {
+    return context_.is_small_mine() && !context_.has_two_gateways();
+  }
+  /// A gateway names the holders that fall silent, so its round vouches for the rest.
+  void renew_assurances(const net::Advert& advert);
   [[nodiscard]] RangeSet deferred(const LogId& log, Duty duty) const;
   [[nodiscard]] bool is_heard_of(DeviceId device) const;
   /// Ends the duty to what the archives have of a vehicle's log.
@@ -158,10 +177,9 @@ class Ledger {
   [[nodiscard]] bool is_current(const LogId& log) const {
     return log.device == context_.self() && log.boot == context_.boot();
   }
-  [[nodiscard]] bool is_at_the_surface(const Place& place, Uptime since) const;
-  [[nodiscard]] bool has_proven(const Copy& far, const LogId& log, Nanos within) const;
-  /// Null unless that holder has given one within this time.
-  [[nodiscard]] const Assurance* assurance_of(const Copy& near, const LogId& log, Nanos within) const;
+  [[nodiscard]] bool has_proven(const Copy& far, const LogId& log, Freshness needed) const;
+  /// Null unless that holder has been asked for one since, and has given it.
+  [[nodiscard]] const Assurance* assurance_of(const Copy& near, const LogId& log, Uptime since) const;
   [[nodiscard]] bool is_gone(DeviceId issuer, Nanos silence) const;
 
   Context& context_;
@@ -171,10 +189,8 @@ class Ledger {
   const Archives& archives_;
   Events events_;
   std::map<DeviceId, Gateway> gateways_;
-  Uptime round_at_ = kLongAgo;
-  Uptime heard_again_at_ = kLongAgo;  ///< The first round after a silence.
   std::map<DeviceId, Audit> audits_;
-  std::map<std::pair<LogId, DeviceId>, Assurance> assurances_;
+  std::map<std::pair<LogId, DeviceId>, Assurance> assurances_;  ///< For clients.
   std::map<DeviceId, Absence> absent_;
   std::set<DeviceId> diskless_;
   std::map<LogId, Dated> dated_;

@@ -84,7 +84,13 @@ Apart Topology::apart(DeviceId one, DeviceId other) const {
     return lists_of(fall).are_known || is_plainly_near ? Apart::no : Apart::unknown;
   }
   if (fall.is_cut_short() || !map_.places(other)) return Apart::unknown;
-  return lists_of(fall).whole_at >= lists_count_from() ? Apart::surely : Apart::probably;
+  if (lists_of(fall).whole_at < lists_count_from()) return Apart::probably;
+  // One new device among surveyed ones opens no way, but a run of them may.
+  const auto is_beyond_the_survey = [&](const Stop& stop) {
+    return stop.distance > 0 && !map_.is_surveyed(stop.device) &&
+           !map_.is_surveyed(fall.stops[stop.after].device);
+  };
+  return std::ranges::any_of(fall.stops, is_beyond_the_survey) ? Apart::surely : Apart::surveyed;
 }
 
 // A neighbour that is not heard proves nothing, and is made up for once it would have been found.
@@ -101,8 +107,8 @@ bool Topology::may_pair(const Copy& copy, DeviceId far) const {
   return stop == nullptr || stop->distance >= kDevicesInAFall;
 }
 
-RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
-                                        const std::function<bool(const Copy&)>& counts) const {
+RangeSet Topology::spread(const LogState& state, Apart least,
+                          const std::function<bool(const Copy&)>& counts) const {
   const auto is_counted = [&](const Copy& copy) {
     return is_there(copy, least) && (!counts || counts(copy));
   };
@@ -121,14 +127,6 @@ RangeSet Topology::spread_among_holders(const LogState& state, Apart least,
     }
   }
   return places;
-}
-
-RangeSet Topology::spread(const LogState& state, Apart least,
-                          const std::function<bool(const Copy&)>& counts) const {
-  // Those that were never owed a far copy have none.
-  const RangeSet unowed =
-      state.far.empty() ? RangeSet() : state.far - held_once(state.copies, Copy::Kind::far);
-  return spread_among_holders(state, least, counts) | unowed;
 }
 
 bool Topology::take_change() {

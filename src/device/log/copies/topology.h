@@ -13,8 +13,9 @@ namespace meshtime {
 /// is.
 class Topology {
  public:
-  /// How two devices lie. Each implies those before it, but for the first.
-  enum class Apart : std::uint8_t { no, unknown, probably, surely };
+  /// How two devices lie. Each implies those before it, but for the first. Lists of neighbours show only the
+  /// ways that are open, so to them a loop with a fall in it is a plain tunnel. The survey knows better.
+  enum class Apart : std::uint8_t { no, unknown, probably, surely, surveyed };
 
   /// The places to send next, and how.
   struct Leg {
@@ -31,9 +32,6 @@ class Topology {
   /// of the copies that `counts`.
   [[nodiscard]] RangeSet spread(const LogState& state, Apart least,
                                 const std::function<bool(const Copy&)>& counts = {}) const;
-  /// The same for the holders that are listed, whoever asks.
-  [[nodiscard]] RangeSet spread_among_holders(const LogState& state, Apart least,
-                                              const std::function<bool(const Copy&)>& counts = {}) const;
 
   /// Whether the map or the neighbours have changed since the last call, so that places may be owed again.
   bool take_change();

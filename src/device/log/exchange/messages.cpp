@@ -10,7 +10,7 @@ namespace {
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
                    kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192,
-                   kOwedAgain = 16384, kHasLead = 32768;
+                   kOwedAgain = 16384, kHasLead = 32768, kWantsProof = 65536;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
@@ -88,6 +88,7 @@ Bytes encode_request(const Request& request) {
              (request.lead ? kHasLead : 0) | (request.log ? kHasLog : 0) |
              (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
              (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
+             (request.wants_proof ? kWantsProof : 0) | (request.still_owed.empty() ? 0 : kAsksMore) |
              (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
              (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
   if (request.log) write_short_log(out, *request.log);
@@ -104,6 +105,11 @@ Bytes encode_request(const Request& request) {
   if (!request.compared.empty()) request.compared.write(out);
   if (request.clear_before > 0) out.varint(request.clear_before);
   if (request.lead) out.varint(*request.lead);
+  if (!request.still_owed.empty()) {
+    Writer more;
+    request.still_owed.write(more);
+    out.sized(more.view());
+  }
   out.raw(request.entries);
   return out.take();
 }
@@ -118,6 +124,7 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .lacking = (flags & kLacking) != 0,
                   .disk_dead = (flags & kDiskDead) != 0,
                   .archived = (flags & kArchived) != 0,
+                  .wants_proof = (flags & kWantsProof) != 0,
                   .owed_again = (flags & kOwedAgain) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
@@ -133,7 +140,10 @@ std::optional<Request> decode_request(ByteView bytes) {
   if ((flags & kCompares) != 0) request.compared = RangeSet::read(in) & RangeSet(request.span);
   if ((flags & kHasClear) != 0) request.clear_before = in.varint(kMaxSeq + 1);
   if ((flags & kHasLead) != 0) request.lead = net::read_device(in);
-  if ((flags & kAsksMore) != 0) in.sized();
+  if ((flags & kAsksMore) != 0) {
+    Reader more(in.sized());
+    if (RangeSet places = RangeSet::read(more); more.ok()) request.still_owed = std::move(places);
+  }
   request.entries = copy_of(in.rest());
   return in.ok() ? std::optional(std::move(request)) : std::nullopt;
 }

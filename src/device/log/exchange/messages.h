@@ -34,6 +34,8 @@ struct Request {
   bool disk_dead = false;
   /// Two archives have the entries, so they are worth only room that is to spare.
   bool archived = false;
+  /// A neighbour is to prove all that it has of `span`, and send none. One of 0.7 sends them all the same.
+  bool wants_proof = false;
   std::optional<std::uint64_t> nonce;
   /// With a nonce. A neighbour sends these entries back, a holder further away proves that it has the first,
   /// and an archive reads them again before it answers. A statement that is cut short begins at its first
@@ -43,7 +45,7 @@ struct Request {
   Bytes acknowledgement;  ///< A collector's, or empty.
   RangeSet spared;        ///< With that: the places which it does not free.
   /// Within `span`. An archive proves which entries it has at these places: see `proof_of`. A vehicle's
-  /// holder has its far copy of the first proved before it answers, and states only what is `freshly_spread`.
+  /// holder has its far copy of the first proved before it answers, and states only what it has just proved.
   RangeSet compared;
   /// Its issuer has got the entries before this clear, so a holder need not if that is lost.
   Seq clear_before = 0;
@@ -51,6 +53,8 @@ struct Request {
   bool owed_again = false;
   /// From a vehicle: this other holder is the first to send the entry on.
   std::optional<DeviceId> lead;
+  /// From a vehicle: these have not got out, so a holder answers for them again if it has been relieved.
+  RangeSet still_owed;
   Bytes entries;  ///< See device/log/exchange/batch.h.
 };
 
@@ -91,7 +95,7 @@ struct Statement {
 /// A statement of one log. If that is too long to list whole, it begins at `first`.
 Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first);
 
-/// What only a device that has the whole entry can work out for a fresh nonce.
+/// What only a device that has the whole entry can work out for a fresh nonce. That of several is their sum.
 std::uint64_t proof_of(const OpenedEntry& open, std::uint64_t nonce, const Scheme& scheme);
 
 /// The same for all the entries at some places. It differs if any of those is a fork.

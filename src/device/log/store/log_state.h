@@ -19,9 +19,11 @@ struct Copy {
   net::Path way;  ///< To a far holder, which is its last device; or the gateway that has a collector's key.
   std::size_t short_by = 0;  ///< How much further that way should have led.
   RangeSet shown;            ///< The `spared` places for which this disk has that holder's receipt.
-  // These two are kept for archives, and are not saved. So after a start, each word has lapsed.
-  Uptime said = kLongAgo;                ///< When it last vouched for this, or a gateway did on its behalf.
-  std::optional<std::uint16_t> edition;  ///< Of the gateway through which it spoke.
+  // The rest are not saved. So after a start, each word has lapsed.
+  /// When an archive, or a vehicle's holder, last vouched for this, or a gateway did on its behalf.
+  Uptime said = kLongAgo;
+  std::optional<std::uint16_t> edition;  ///< Of the gateway through which an archive spoke.
+  RangeSet assured;                      ///< A vehicle's holder has said that it has far copies of these.
 
   /// Gateways may share a collector's key, and each speaks of its own archive.
   [[nodiscard]] bool is_at(const Copy& other) const {
@@ -30,7 +32,8 @@ struct Copy {
   [[nodiscard]] bool stopped_short() const { return kind == Kind::far && short_by > 0 && !way.empty(); }
   /// The same holder, with these places.
   [[nodiscard]] Copy with(RangeSet places) const {
-    return {device, kind, std::move(places), way, short_by, shown, said, edition};
+    RangeSet still_assured = assured & places;
+    return {device, kind, std::move(places), way, short_by, shown, said, edition, std::move(still_assured)};
   }
 };
 
@@ -43,6 +46,8 @@ const Copy* find_copy(std::span<const Copy> copies, const Copy& like);
 /// from `since` on count.
 RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind, Uptime since = kLongAgo);
 RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind, Uptime since = kLongAgo);
+/// The places that two holders of a vehicle's have assured it of, and still vouch for `since`. One may lie.
+RangeSet assured_twice(std::span<const Copy> copies, Uptime since = kLongAgo);
 /// The places that two gateways have, or a collector.
 RangeSet safely_archived(std::span<const Copy> copies, Uptime since = kLongAgo);
 
@@ -60,7 +65,7 @@ struct LogState {
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
   Thinness thin;            ///< What an archive still lacked once it had been sent all their receipts.
   std::vector<Copy> copies;
-  RangeSet far;        ///< They have gone as far as they need, unless the `Ledger` doubts it.
+  RangeSet far;  ///< They are owed no far copy: a journal's need none, and a vehicle's were `assured_twice`.
   RangeSet urgent;     ///< Alarms that are still pressed on.
   Uptime alarm_at;     ///< When the last of those came, in this start.
   RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.

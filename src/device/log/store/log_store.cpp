@@ -15,8 +15,6 @@ constexpr std::size_t kMaxRecentTags = 24;
 constexpr std::uint64_t kTwinsApart = 4096;
 constexpr std::size_t kRowsPerPlace = 8;
 constexpr std::size_t kMaxHeadsPerEntry = 4;
-/// A vehicle has more holders than it can list.
-constexpr std::size_t kMaxCopiesOfAVehicle = 32;
 /// A row of the index that lists more ranges than this is saved that many times more seldom.
 constexpr std::size_t kRangesPerSave = 256;
 
@@ -38,7 +36,7 @@ std::uint64_t size_of(const std::vector<Row>& rows) {
 Copy& add_copy(LogState& state, const Copy& like, bool vehicle) {
   if (const Copy* known = find_copy(state.copies, like))
     return state.copies[static_cast<std::size_t>(known - state.copies.data())];
-  if (state.copies.size() >= (vehicle ? kMaxCopiesOfAVehicle : kMaxCopies)) {
+  if (state.copies.size() >= kMaxCopies) {
     auto going = std::ranges::find(state.copies, Copy::Kind::near, &Copy::kind);
     if (going == state.copies.end()) going = state.copies.begin();
     if (!vehicle && going->kind == Copy::Kind::near) state.copied = state.copied - going->held;
@@ -607,12 +605,14 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
   update(log, [&](LogState& changed) {
     Copy& kept = add_copy(changed, copy, vehicle);
     copy.shown = kept.shown & copy.held;
+    copy.assured = kept.assured & copy.held;
     kept = copy;
     std::erase_if(changed.copies, [](const Copy& one) { return one.held.empty(); });
     const RangeSet twice = held_twice(changed.copies, Copy::Kind::near);
     if (copy.kind == Copy::Kind::near)
       changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
-    if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
+    if (copy.kind <= Copy::Kind::far && log.stream == Stream::stamps)
+      changed.far = changed.far - (gone - assured_twice(changed.copies));
     // `Sender` holds alarms a little longer, as both gateways may be behind one cut.
     if (!context_.has_many_gateways())
       changed.urgent = changed.urgent - held_twice(changed.copies, Copy::Kind::archive);
@@ -671,7 +671,7 @@ void LogStore::doubt_copies(const LogId& log, const RangeSet& places) {
     changed.copied = changed.copied - places;
     changed.far = changed.far - places;
     for (Copy& copy : changed.copies) {
-      if (copy.kind <= Copy::Kind::far) copy.held = copy.held - places;
+      if (copy.kind <= Copy::Kind::far) copy = copy.with(copy.held - places);
     }
     std::erase_if(changed.copies, [](const Copy& copy) { return copy.held.empty(); });
   });
@@ -687,7 +687,8 @@ void LogStore::forget_holders(const LogId& log, const RangeSet& places,
   update(log, [&](LogState& changed) {
     for (Copy& copy : changed.copies) {
       if (!has_some(copy)) continue;
-      copy.held = copy.held - places;
+      changed.far = changed.far - (copy.held & places);
+      copy = copy.with(copy.held - places);
       copy.shown = copy.shown & copy.held;
     }
     std::erase_if(changed.copies, [](const Copy& copy) { return copy.held.empty(); });
@@ -704,6 +705,15 @@ void LogStore::owe_archives(const LogId& log, const RangeSet& places) {
 void LogStore::note_far(const LogId& log, const RangeSet& places) {
   if (!(places - state(log).far).empty())
     update(log, [&](LogState& changed) { changed.far = changed.far | places; });
+}
+
+void LogStore::note_assured(const LogId& log, DeviceId holder, const RangeSet& places) {
+  if (state(log).copy_at(holder, Copy::Kind::near) == nullptr) return;
+  LogState& known = logs_[log];
+  Copy& copy = add_copy(known, {holder}, true);
+  copy.assured = places & copy.held;
+  const RangeSet far = (known.far - copy.held) | assured_twice(known.copies);
+  if (far != known.far) update(log, [&](LogState& changed) { changed.far = far; });
 }
 
 void LogStore::end_urgency(const LogId& log, const RangeSet& places) {
@@ -728,11 +738,12 @@ void LogStore::relieve(const LogId& log, Seq end, bool rest_is_owed) {
   save(log, state);
 }
 
-void LogStore::entrust(const LogId& log, Seq seq) {
-  if (state(log).entrusted.contains(seq)) return;
+void LogStore::entrust(const LogId& log, const RangeSet& places) {
+  const RangeSet more = places - state(log).entrusted;
+  if (more.empty()) return;
   update(log, [&](LogState& changed) {
-    changed.entrusted.add({seq, seq + 1});
-    forget_archived(changed, {seq, seq + 1});
+    changed.entrusted = changed.entrusted | more;
+    forget_archived(changed, more);
   });
 }
 

@@ -120,6 +120,8 @@ class LogStore {
   /// These are owed to an archive again, whatever it says that it has.
   void owe_archives(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
+  /// A holder of this vehicle's has far copies of these, and of no others.
+  void note_assured(const LogId& log, DeviceId holder, const RangeSet& places);
   /// No gateway in reach lacks these alarms.
   void end_urgency(const LogId& log, const RangeSet& places);
   void note_past_ration(const LogId& log, Seq seq);
@@ -127,7 +129,7 @@ class LogStore {
   /// with the log's next change.
   void relieve(const LogId& log, Seq end, bool rest_is_owed);
   /// Its issuer asks for its receipt again, so whatever the archives said of it may no longer be true.
-  void entrust(const LogId& log, Seq seq);
+  void entrust(const LogId& log, const RangeSet& places);
   /// This device has no receipt of its own for the entry, so no far holder would take that from it.
   void disown(const LogId& log, Seq seq);
   /// An archive has had all the receipts of these places, and says this of them.
