@@ -1,5 +1,7 @@
 #include "device/log/copies/assess.h"
 
+#include "common/base/sorting.h"
+
 namespace meshtime {
 
 RangeSet at_the_surface(const LogState& state, Uptime since) {
@@ -8,6 +10,19 @@ RangeSet at_the_surface(const LogState& state, Uptime since) {
 
 RangeSet out_of_the_mine(const LogState& state, bool has_one_outlet) {
   return at_the_surface(state, kLongAgo) | (has_one_outlet ? state.archived() : RangeSet());
+}
+
+RangeSet on_two_words(std::vector<Word> words) {
+  sort_all(words, {}, &Word::speaker);
+  RangeSet of_others;
+  RangeSet of_this;
+  RangeSet twice;
+  for (std::size_t i = 0; i < words.size(); ++i) {
+    if (i > 0 && words[i].speaker != words[i - 1].speaker) of_others = of_others | std::exchange(of_this, {});
+    twice = twice | (of_others & words[i].places);
+    of_this = of_this | words[i].places;
+  }
+  return twice;
 }
 
 RangeSet freeable_at_holders(const LogState& state, Uptime since, bool collector_is_here) {

@@ -59,6 +59,14 @@ RangeSet at_the_surface(const LogState& state, Uptime since);
 /// The places for which no copy inside the mine is owed, however old the archives' words are.
 RangeSet out_of_the_mine(const LogState& state, bool has_one_outlet);
 
+/// What a vehicle has been told by one device: that its archive has these, or that it has far copies of them.
+struct Word {
+  DeviceId speaker = 0;
+  RangeSet places;
+};
+/// The places that two devices speak for, as one may lie.
+RangeSet on_two_words(std::vector<Word> words);
+
 /// The collected places that holders may erase. A collector may have put them in a gateway's archive and
 /// nowhere else, so a gateway that had them must have vouched for them `since`. Once the collector has left,
 /// some gateway must.

@@ -47,7 +47,8 @@ Uptime Clearance::seek_words(const Waiting& one) {
   Uptime until = near_.seek(one.place, one.since, one.reads_on) + kUsualWait;
   const Assessment need = ledger_.assess_since(one.place.log, one.since);
   if (!need.exposed.contains(one.place.seq)) return until;
-  if (at_the_surface(need.state, kLongAgo).contains(one.place.seq))
+  // A vehicle can make do with one archive, beside a holder's word.
+  if ((at_the_surface(need.state, kLongAgo) | (need.state.archived() & need.state.far)).contains(one.place.seq))
     until = std::max(until, seek_archives(one));
   return std::max(until, seek_proofs(one));
 }

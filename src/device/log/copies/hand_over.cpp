@@ -11,8 +11,8 @@ namespace {
 constexpr Nanos kPatience = 10 * kSecond;
 /// A far copy has mostly been made and proved by then.
 constexpr Nanos kAskAfter = kClearWithin / 3;
-/// A holder is asked at least so often about entries that have not got out, and has this long to answer.
-constexpr Nanos kAnswerWithin = HandOver::kFirstReview * 3 / 4;
+/// A holder is asked at least so often about entries that have not got out.
+constexpr Nanos kAskEvery = HandOver::kFirstReview * 3 / 4;
 /// One that is silent so often by a way that the map shows is taken to be lost.
 constexpr int kMostSilences = 3;
 /// An assurance is renewed at this age, and one at a time. Where rounds renew it, it is asked for hourly.
@@ -47,9 +47,8 @@ void HandOver::run() {
   invariant((ask_at_.is_set() && pass_at_.is_set()) || !replicator_.is_idle(),
             "a vehicle's debts have a timer, or a request out");
   if (context_.now >= trim_at_) forget_the_archived();
-  for (const RadioPeer& peer : context_.peers()) {
-    if (const auto contact = contacts_.find(peer.device); contact != contacts_.end())
-      contact->second.wanted_since.clear();
+  for (auto& [holder, contact] : contacts_) {
+    if (context_.peers().empty() || context_.peer(holder) != nullptr) contact.wanted_since.clear();
   }
   if (context_.now >= review_at_ && context_.peers().size() >= kWantedReceipts && !replicator_.is_crowded())
     review();
@@ -88,10 +87,10 @@ void HandOver::ask_after(const LogId& log) {
     if (its.empty()) continue;
     const RangeSet lacking = its - copy.assured;
     const Seq first = lacking.empty() ? its.first() : lacking.first();
-    const Nanos age = context_.now - ledger_.birth_of(log, first);
+    const Nanos age = context_.now - std::max(ledger_.birth_of(log, first), started_);
     if (age < 2 * wait && holders_of(state, first, context_.self())[0] != copy.device) continue;
     const Uptime asked = contacts_[copy.device].asked.try_emplace(log, kLongAgo).first->second;
-    if (context_.now - asked < (lacking.empty() ? kAnswerWithin : std::min(age / 3, kAnswerWithin))) continue;
+    if (context_.now - asked < (lacking.empty() ? kAskEvery : std::min(age / 4, kAskEvery))) continue;
     const bool may_be_relieved = context_.has_gateways() && !replicator_.is_crowded();
     const Seq overdue = may_be_relieved ? ledger_.end_of_older(log, kFirstReview) : 0;
     if (ask(copy.device, log, lacking & RangeSet(0, overdue))) return;
@@ -105,8 +104,10 @@ void HandOver::renew_an_assurance() {
     const RangeSet resting = log.stream == Stream::stamps && !state.far.empty()
                                  ? (state.far & state.stored) - at_the_surface(state, kLongAgo)
                                  : RangeSet();
+    if (resting.empty()) continue;
+    const RangeSet exposed = ledger_.assess(log).exposed;
     for (const Copy& copy : state.copies) {
-      if (copy.kind != Copy::Kind::near || (copy.assured & resting).empty()) continue;
+      if (copy.kind != Copy::Kind::near || ((copy.assured | (copy.held & exposed)) & resting).empty()) continue;
       Contact& contact = contacts_[copy.device];
       const Nanos since_asked = context_.now - contact.asked.try_emplace(log, kLongAgo).first->second;
       const bool is_old = context_.now - copy.said >= kRenewAfter || contact.silences > 0;
@@ -161,8 +162,10 @@ void HandOver::on_answer(DeviceId holder, const LogId& log, const RangeSet& held
 Uptime HandOver::ask_to_assure(DeviceId holder, const Place& place) {
   std::erase_if(assuring_, [&](const auto& one) { return context_.now - one.second > 3 * kPatience; });
   if (assuring_.contains(holder)) return assuring_[holder];
-  const std::optional<net::Heading> heading = topology_.route_to(holder);
+  std::optional<net::Heading> heading = topology_.route_to(holder);
   if (!heading) return assuring_[holder] = context_.now - kPatience;
+  // Only a request that is sealed for its receiver has a far copy proved. Any other gets an old word.
+  heading->rule = net::Heading::Rule::along;
   const RangeSet::Range one{place.seq, place.seq + 1};
   replicator_.start({.heading = *heading,
                      .priority = Priority::health,
@@ -197,7 +200,7 @@ RangeSet HandOver::abandoned(const LogId& log, const RangeSet& places) const {
   std::vector<Copy> answering = state.copies;
   std::erase_if(answering, [&](const Copy& copy) {
     const auto contact = contacts_.find(copy.device);
-    return contact != contacts_.end() && contact->second.wanted_since.due(context_.now - kAnswerWithin);
+    return contact != contacts_.end() && contact->second.wanted_since.due(context_.now - kFirstReview);
   });
   return old - held_twice(answering, Copy::Kind::near);
 }

@@ -36,7 +36,7 @@ class HandOver {
  private:
   /// A holder whose answer is wanted, or has lately been.
   struct Contact {
-    Deadline wanted_since;  ///< Not set while it answers, or is in reach.
+    Deadline wanted_since;  ///< Not set while it answers, or is in reach, or nobody is.
     int silences = 0;       ///< In a row, by ways that the map shows.
     std::map<LogId, Uptime> asked;
   };
@@ -65,6 +65,7 @@ class HandOver {
   const Archives& archives_;
   Ledger& ledger_;
   const HolderWatch& watch_;
+  Uptime started_ = context_.now;
   Uptime look_at_;
   Seq passed_ = 0;  ///< Of the present log. Nothing before it is tried again.
   Deadline pass_at_ = Uptime{};

@@ -238,17 +238,29 @@ Spread Ledger::spread(const LogId& log, Freshness needed) const {
   return {fresh | unowed, proven | unowed, topology_.spread(state, probably) | unowed};
 }
 
+RangeSet Ledger::vouched_twice(const LogId& log, Freshness needed) const {
+  std::vector<Word> words;
+  for (const Copy& copy : store_.state(log).copies) {
+    if (copy.kind == Copy::Kind::archive && copy.said >= needed.archives) {
+      words.push_back({copy.device, copy.held});
+    } else if (const Assurance* word = needed.is_strict ? assurance_of(copy, log, needed.holders) : nullptr) {
+      words.push_back({copy.device, copy.held & word->spread});
+    } else if (!needed.is_strict && !copy.assured.empty() && copy.said >= needed.holders) {
+      words.push_back({copy.device, copy.assured});
+    }
+  }
+  return on_two_words(std::move(words));
+}
+
 Spread Ledger::spread_by_assurances(const LogId& log, Freshness needed) const {
   const LogState& state = store_.state(log);
   if (log.stream == Stream::journal) return {state.far, state.far, state.far};
-  if (!needed.is_strict) return {assured_twice(state.copies, needed.holders), state.far, state.far};
-  std::vector<Copy> assured;
-  for (const Copy& copy : state.copies) {
-    if (const Assurance* word = assurance_of(copy, log, needed.holders))
-      assured.push_back(copy.with(copy.held & word->spread));
-  }
-  const RangeSet fresh = held_twice(assured, Copy::Kind::near);
-  return {fresh, state.far | fresh, state.far | fresh};
+  if (state.far.empty() && !needed.is_strict) return {};
+  const RangeSet fresh = vouched_twice(log, needed);
+  // It has had more holders than it can list, and nobody is left to ask about these.
+  const RangeSet forgotten = state.far - held_once(state.copies, Copy::Kind::near);
+  const RangeSet enough = fresh | forgotten | vouched_twice(log, {kLongAgo, kLongAgo});
+  return {fresh, enough, enough};
 }
 
 RangeSet Ledger::spread_for_its_vehicle(const LogId& log, std::optional<Uptime> asked) const {
@@ -265,7 +277,8 @@ Assessment Ledger::assess(const LogId& log, Freshness needed) const {
       meshtime::assess({state, log.stream, duty, underground.empty() ? Spread{} : spread(log, needed),
                         needed.archives, has_one_outlet(), context_.has_gateways(), deferred(log, duty)});
   if (const RangeSet spread = need.clear & underground; !spread.empty() && log.stream == Stream::stamps) {
-    RangeSet vouched = context_.moves() ? held_twice(state.copies, Copy::Kind::near) : RangeSet();
+    RangeSet vouched = held_twice(state.copies, Copy::Kind::near) | (state.archived() & held_once(state.copies, Copy::Kind::near));
+    if (!context_.moves()) vouched = {};
     for (const Copy& copy : state.copies) {
       if (copy.kind == Copy::Kind::far && has_proven(copy, log, needed)) vouched = vouched | copy.held;
     }

@@ -159,6 +159,8 @@ class Ledger {
   }
   [[nodiscard]] Assessment assess(const LogId& log, Freshness needed) const;
   [[nodiscard]] Spread spread(const LogId& log, Freshness needed) const;
+  /// A vehicle's places for which two devices speak: its holders, or one of them and an archive.
+  [[nodiscard]] RangeSet vouched_twice(const LogId& log, Freshness needed) const;
   [[nodiscard]] Spread spread_by_assurances(const LogId& log, Freshness needed) const;
   [[nodiscard]] bool has_one_outlet() const {
     return context_.is_small_mine() && !context_.has_two_gateways();

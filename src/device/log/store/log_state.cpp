@@ -58,17 +58,6 @@ RangeSet only_stopped_short(const std::vector<Copy>& copies) {
   return nearer - whole_way;
 }
 
-RangeSet said_twice(std::span<const Copy> copies, Copy::Kind kind, Uptime since, RangeSet Copy::*what) {
-  RangeSet once;
-  RangeSet twice;
-  for (const Copy& copy : copies) {
-    if (copy.kind != kind || copy.said < since) continue;
-    twice = twice | (once & copy.*what);
-    once = once | copy.*what;
-  }
-  return twice;
-}
-
 }  // namespace
 
 RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind, Uptime since) {
@@ -80,11 +69,20 @@ RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind, Uptime since) 
 }
 
 RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind, Uptime since) {
-  return said_twice(copies, kind, since, &Copy::held);
+  RangeSet once;
+  RangeSet twice;
+  for (const Copy& copy : copies) {
+    if (copy.kind != kind || copy.said < since) continue;
+    twice = twice | (once & copy.held);
+    once = once | copy.held;
+  }
+  return twice;
 }
 
-RangeSet assured_twice(std::span<const Copy> copies, Uptime since) {
-  return said_twice(copies, Copy::Kind::near, since, &Copy::assured);
+RangeSet assured_once(std::span<const Copy> copies) {
+  RangeSet once;
+  for (const Copy& copy : copies) once = once | copy.assured;
+  return once;
 }
 
 RangeSet safely_archived(std::span<const Copy> copies, Uptime since) {
@@ -178,7 +176,7 @@ std::optional<LogState> decode_log_state(ByteView value) {
   }
   if (!in.rest().empty()) state.thin = version < 5 ? Thinness{{RangeSet::read(in)}} : Thinness::read(in);
   if (version < 5) state.far = state.far - only_stopped_short(state.copies);
-  for (Copy& copy : state.copies) copy.assured = copy.held & state.far;
+  for (Copy& copy : state.copies) copy.assured = copy.kind == Copy::Kind::near ? copy.held & state.far : RangeSet();
   while (in.ok() && !in.rest().empty()) state.follows.push_back(in.word<BootId>());
   return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }

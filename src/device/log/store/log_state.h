@@ -46,8 +46,8 @@ const Copy* find_copy(std::span<const Copy> copies, const Copy& like);
 /// from `since` on count.
 RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind, Uptime since = kLongAgo);
 RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind, Uptime since = kLongAgo);
-/// The places that two holders of a vehicle's have assured it of, and still vouch for `since`. One may lie.
-RangeSet assured_twice(std::span<const Copy> copies, Uptime since = kLongAgo);
+/// The places that some holder of a vehicle's has assured it of.
+RangeSet assured_once(std::span<const Copy> copies);
 /// The places that two gateways have, or a collector.
 RangeSet safely_archived(std::span<const Copy> copies, Uptime since = kLongAgo);
 
@@ -65,7 +65,7 @@ struct LogState {
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
   Thinness thin;            ///< What an archive still lacked once it had been sent all their receipts.
   std::vector<Copy> copies;
-  RangeSet far;  ///< They are owed no far copy: a journal's need none, and a vehicle's were `assured_twice`.
+  RangeSet far;  ///< A journal's entries that need no far copy, or a vehicle's that were `assured_once`.
   RangeSet urgent;     ///< Alarms that are still pressed on.
   Uptime alarm_at;     ///< When the last of those came, in this start.
   RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.

@@ -612,7 +612,7 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     if (copy.kind == Copy::Kind::near)
       changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
     if (copy.kind <= Copy::Kind::far && log.stream == Stream::stamps)
-      changed.far = changed.far - (gone - assured_twice(changed.copies));
+      changed.far = changed.far - (gone - assured_once(changed.copies));
     // `Sender` holds alarms a little longer, as both gateways may be behind one cut.
     if (!context_.has_many_gateways())
       changed.urgent = changed.urgent - held_twice(changed.copies, Copy::Kind::archive);
@@ -712,7 +712,7 @@ void LogStore::note_assured(const LogId& log, DeviceId holder, const RangeSet& p
   LogState& known = logs_[log];
   Copy& copy = add_copy(known, {holder}, true);
   copy.assured = places & copy.held;
-  const RangeSet far = (known.far - copy.held) | assured_twice(known.copies);
+  const RangeSet far = (known.far - copy.held) | assured_once(known.copies);
   if (far != known.far) update(log, [&](LogState& changed) { changed.far = far; });
 }
 
