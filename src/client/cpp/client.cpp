@@ -161,7 +161,7 @@ bool Client::wait_delivered(const std::string& id, Nanos timeout) {
     try {
       ipc::Connection connection = connections_.take();
       const ipc::ReplyBody reply =
-          connection.call(ipc::Get{id}, std::max(kPatience, timeout - (host_now() - began)));
+          connection.call(ipc::Get{id, true}, std::max(kPatience, timeout - (host_now() - began)));
       if (const auto* refusal = std::get_if<ipc::Refusal>(&reply)) throw ipc::Unreachable(refusal->reason);
       connections_.give_back(std::move(connection));
       const auto& found = std::get<ipc::Stamped>(reply);

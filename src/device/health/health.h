@@ -20,6 +20,7 @@ inline constexpr Nanos kSilentAfter = 2 * kHealthPeriod + 15 * kSecond;
 inline constexpr Nanos kClonedFor = 6 * kHealthPeriod;
 /// A stamp should be beyond any one fall this soon. Until it is, it is exposed.
 inline constexpr Nanos kClearWithin = 60 * kSecond;
+inline constexpr std::size_t kDevicesInAFall = 20;
 inline constexpr Nanos kReportUnit = kSecond;
 inline constexpr std::size_t kMaxAccusedInHealth = 4;
 inline constexpr std::size_t kMaxLostInHealth = 4;

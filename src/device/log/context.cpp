@@ -22,17 +22,8 @@ void Context::set_credentials(RosterPtr roster, const KeyPair& key) {
   net::Context::set_credentials(std::move(roster), key);
 }
 
-Context::Census Context::census() const {
-  if (census_) return *census_;
-  Census found;
-  for (DeviceId device = 0; found.gateways < 3 || found.fixed <= kDevicesInAFall; ++device) {
-    const std::optional<RosterEntry> entry = roster().entry(device);
-    if (!entry) break;
-    found.gateways += entry->gateway && !entry->revoked ? 1U : 0U;
-    found.others += device != self() && !entry->revoked && !entry->collector ? 1U : 0U;
-    found.fixed += entry->revoked || entry->vehicle || entry->parked ? 0U : 1U;
-  }
-  return census_.emplace(found);
+RosterCounts Context::census() const {
+  return census_ ? *census_ : census_.emplace(RosterCounts::of(roster(), self()));
 }
 
 bool Context::is_revoked(DeviceId device) const {

@@ -50,7 +50,8 @@ class Log {
   void stamp(const StampRequest& request, Uptime now);
   /// See `StampIssuer::note_refusal`.
   void note_refusal(Uptime now);
-  void get(std::uint64_t ticket, const std::string& id, Uptime now);
+  /// An issuer first has the copies confirmed. `at_once`, it counts none but its own.
+  void get(std::uint64_t ticket, const std::string& id, Uptime now, bool at_once = false);
   /// Frees what a collector has acknowledged, here and at its holders. It is refused unless a collector in
   /// the roster signed it, or if the last erasure failed. False if the device is too busy.
   Checked<bool> acknowledge(const Acknowledgement& acknowledgement, Uptime now);

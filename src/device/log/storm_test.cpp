@@ -230,6 +230,17 @@ TEST_P(Crosscut, IsNotHiddenByAnOpeningThatAStrangerHasJustMadeUp) {
   expect_exposed_for(kClearWithin);
 }
 
+TEST_P(Crosscut, IsRememberedThoughOneEndDiesAndTheOtherLosesItsDisk) {
+  is_open = true;
+  mesh.run(kClearWithin);
+  mesh.stop(far_end);
+  mesh.wipe(5);
+  for (int second = 0; second < 180; second += 5, mesh.run(5 * kSecond)) {
+    ASSERT_NE(mesh.get(0, stamp.id).clear, true) << second;
+    ASSERT_TRUE(mesh.report(0).exposed == 1 || !std::get<bool>(GetParam())) << second;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Lengths, Crosscut,
                          testing::Combine(testing::Bool(), testing::Values(12U, 14U, 20U)));
 

@@ -93,6 +93,6 @@ bool contains(const Range& range, const Value& value) {
 }
 
 /// The first byte of a message for every neighbour.
-enum class Notice : std::uint8_t { advert, neighbours, opening, knocks, call, answer };
+enum class Notice : std::uint8_t { advert, neighbours, opening, knocks, call, answer, strays };
 
 }  // namespace meshtime::net

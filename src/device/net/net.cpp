@@ -37,6 +37,7 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   if (notice == Notice::call && body.size() > 1) lifeline.on_call(from, static_cast<Lifeline::Wish>(body[1]));
   if (notice == Notice::knocks) joining.on_notice(from, body);
   if (notice == Notice::neighbours) surroundings.on_list(from, body.subspan(1));
+  if (notice == Notice::strays) surroundings.on_strays(from, body.subspan(1));
   if (notice == Notice::opening && body.size() > 1)
     on_opening({std::min(body[1], kHopsOfAnOpening), context_.now - (body.size() > 2 ? body[2] : 0) * kSecond});
 }

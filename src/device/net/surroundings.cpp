@@ -138,18 +138,23 @@ void Surroundings::note_opening(std::uint8_t hops, Uptime at) {
   tell_soon();
 }
 
-const Path& Surroundings::in_range(DeviceId anchor, const Path& links) const {
-  follow_survey();
-  if (!in_range_.empty() && in_range_[0] == anchor) return in_range_;
-  const std::vector<TunnelMap::Stop> stops = TunnelMap(context_).walk(anchor, kReachOfADoubt).stops;
+Path Surroundings::range_of(DeviceId device, int times) const {
+  const Path links = context_.roster().links(device);
+  const std::vector<TunnelMap::Stop> stops = TunnelMap(context_).walk(device, kReachOfADoubt).stops;
   int range = 0;
   for (const TunnelMap::Stop& stop : stops) {
-    if (contains(links, stop.device)) range = stop.distance * (anchor == context_.self() ? 1 : 2);
+    if (contains(links, stop.device)) range = stop.distance * times;
   }
-  in_range_.clear();
+  Path devices;
   for (const TunnelMap::Stop& stop : stops) {
-    if (stop.distance <= range + kEdgeOfRange) in_range_.push_back(stop.device);
+    if (stop.distance <= range + kEdgeOfRange) devices.push_back(stop.device);
   }
+  return devices;
+}
+
+const Path& Surroundings::in_range(DeviceId anchor) const {
+  follow_survey();
+  if (in_range_.empty() || in_range_[0] != anchor) in_range_ = range_of(anchor, anchor == context_.self() ? 1 : 2);
   return in_range_;
 }
 
@@ -165,7 +170,7 @@ bool Surroundings::is_off_the_survey(DeviceId other) const {
   const Path links = context_.roster().links(anchor);
   if (other == anchor || contains(links, other)) return false;
   if (!is_placed(other)) return anchor != self;
-  if (!contains(in_range(anchor, links), other)) return true;
+  if (!contains(in_range(anchor), other)) return true;
   const std::map<DeviceId, int> hops = survey_.hops_from(anchor, kMostHopsOfALink);
   return !hops.contains(other);
 }
@@ -252,6 +257,36 @@ void Surroundings::on_list(DeviceId from, ByteView bytes) {
     note_opening(std::min(more->opening_hops, kHopsOfAnOpening) - 1, context_.now - more->opening_age);
 }
 
+// Both ends of a way may lose their disks, or die. It takes the word of both, so that no liar can leave a
+// lasting doubt. Only those beside an end keep it, as a new survey brings the other end into their range.
+void Surroundings::on_strays(DeviceId from, ByteView bytes) {
+  const Known* teller = find(from);
+  if (vehicle_ || teller == nullptr || teller->doubt < kReachOfADoubt || context_.now < strays_at_ ||
+      !survey_.is_surveyed(from) || !survey_.is_surveyed(context_.self()) ||
+      std::cmp_greater(distance(*teller), kEdgeOfRange))
+    return;
+  for (const SignedList& list : read_signed_lists(bytes.first(std::min(bytes.size(), 2 * kLongestList)))) {
+    const DeviceId stray = list.device;
+    if (strays_.size() >= kMaxListed || contains(strays_, stray) || !contains(heard_by(from), stray)) continue;
+    strays_at_ = context_.now + kSecond / 2;
+    const std::optional<NeighbourList> said = list.read();
+    if (said && contains(said->hears, from) && survey_.is_surveyed(stray) &&
+        !contains(range_of(from, 1), stray) && list.is_signed(context_.roster()))
+      recall({stray});
+  }
+}
+
+void Surroundings::tell_of_strays() {
+  Writer out;
+  out.byte(static_cast<std::uint8_t>(Notice::strays));
+  for (const Known& one : known_) {
+    if (contains(strays_, one.device) && !one.list.bytes.empty() && out.view().size() < context_.usual_bytes() / 4)
+      write_signed_list(out, one.list);
+  }
+  if (out.view().size() > 1)
+    (void)context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = out.take()});
+}
+
 void Surroundings::run() {
   if (trickle_.take(context_.now, context_.random)) tell();
 }
@@ -276,6 +311,7 @@ void Surroundings::tell() {
   if (!context_.air.send(
           {.kind = MessageKind::uplink, .priority = Priority::health, .body = std::move(body)}))
     tell_soon();
+  if (!strays_.empty()) tell_of_strays();
 }
 
 // Nobody else can give those of the lost.

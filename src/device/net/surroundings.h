@@ -17,6 +17,8 @@ class Surroundings {
   /// Called at least once for each beacon, which shows whether the device has been frozen.
   void on_awake();
   void on_list(DeviceId from, ByteView bytes);
+  /// The signed lists of those that a neighbour hears by a way that the survey lacks.
+  void on_strays(DeviceId from, ByteView bytes);
   void run();
   [[nodiscard]] Deadline next_timer() const { return trickle_.next_timer(); }
 
@@ -45,7 +47,7 @@ class Surroundings {
   [[nodiscard]] bool doubts_survey() const { return doubt_ > 0; }
   /// It does not, and has listened for any doubt since its start or a long pause.
   [[nodiscard]] bool trusts_survey() const;
-  /// Those that it has heard by such a way. They are saved, as the way outlasts them.
+  /// Those that it, or a device beside it, has heard by such a way. They are saved, as the way outlasts them.
   [[nodiscard]] const Path& strays() const { return strays_; }
   void recall(const Path& strays);
   /// A way has opened nearby, which matters for so many hops further.
@@ -109,13 +111,16 @@ class Surroundings {
   [[nodiscard]] NeighbourList own_list() const;
   void note_loss(SignedList last);
   void refresh();
-  /// Those that it could hear along the surveyed tunnels, if it is the `anchor` or lies beside that.
-  [[nodiscard]] const Path& in_range(DeviceId anchor, const Path& links) const;
+  /// Those within so many times the longest surveyed link of a device, along the surveyed tunnels.
+  [[nodiscard]] Path range_of(DeviceId device, int times) const;
+  /// Those that it could hear along them, if it is the `anchor` or lies beside that.
+  [[nodiscard]] const Path& in_range(DeviceId anchor) const;
   [[nodiscard]] bool is_off_the_survey(DeviceId other) const;
   void note_strays();
   void review_doubt();
   void locate_all();
   void tell();
+  void tell_of_strays();
   void tell_soon();
 
   Context& context_;
@@ -140,6 +145,7 @@ class Surroundings {
   Uptime awake_at_ = context_.now;
   Uptime refresh_at_;
   Uptime remind_at_;  ///< No neighbour can have the list told again before this.
+  Uptime strays_at_;  ///< Nor can any have its strays checked.
   Meeting met_ = Meeting::none;
   bool vehicle_ = context_.is_vehicle(context_.self());
 };

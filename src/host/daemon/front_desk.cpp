@@ -141,7 +141,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
     clients_.reply(to, ipc::Refusal{"that is too long to be a stamp's id"});
   } else if (const auto ticket = admit({to}, platform_.now())) {
     platform_.on_call();
-    device_.get(*ticket, request.id, platform_.now());
+    device_.get(*ticket, request.id, platform_.now(), request.at_once);
   }
 }
 

@@ -69,17 +69,27 @@ std::optional<Reply> Connection::receive(Nanos timeout) {
   }
 }
 
+namespace {
+
+std::uint8_t version_for(const RequestBody& body) {
+  if (const auto* get = std::get_if<Get>(&body); get != nullptr && get->at_once) return kVersion;
+  const bool is_for_a_report = std::holds_alternative<AskReport>(body) || std::holds_alternative<AskMine>(body);
+  return is_for_a_report ? kReportVersion : kClientVersion;
+}
+
+}  // namespace
+
 ReplyBody Connection::call(RequestBody body, Nanos timeout) {
   const HostTime deadline = host_now() + std::min(timeout, kLongestWait);
+  const std::uint8_t version = std::min(version_for(body), newest_);
   std::optional<RequestBody> again;
-  if (newest_ > kClientVersion &&
-      (std::holds_alternative<AskReport>(body) || std::holds_alternative<AskMine>(body)))
-    again = body;
-  std::uint64_t tag = send(std::move(body), again ? newest_ : kClientVersion);
+  if (version > kClientVersion) again = body;
+  std::uint64_t tag = send(std::move(body), version);
   while (auto reply = receive(deadline - host_now())) {
     if (reply->tag == kUntagged && again) {
       channel_ = Channel(connect_to(folder_));
-      tag = send(*std::exchange(again, std::nullopt), newest_ = kClientVersion);
+      newest_ = static_cast<std::uint8_t>(version - 1);
+      tag = send(*std::exchange(again, std::nullopt), kClientVersion);
       continue;
     }
     if (reply->tag == tag || reply->tag == kUntagged) return std::move(reply->body);

@@ -73,7 +73,10 @@ struct Fields<StampUnderTwoKeys> {
 };
 template <>
 struct Fields<Get> {
-  static void list(auto& io, auto& v) { io(v.id); }
+  static void list(auto& io, auto& v) {
+    io(v.id);
+    io.since(5, v.at_once);
+  }
 };
 template <>
 struct Fields<Assure> {

@@ -18,9 +18,10 @@
 
 namespace meshtime::ipc {
 
-inline constexpr std::uint8_t kVersion = 4;
-/// Version 4 adds only to reports for operators. Others ask in this one, which the daemons of 0.5 and 0.6
-/// know.
+inline constexpr std::uint8_t kVersion = 5;
+/// The last that added to reports for operators.
+inline constexpr std::uint8_t kReportVersion = 4;
+/// A request that needs nothing later is made in this one, which the daemons of 0.5 and 0.6 know.
 inline constexpr std::uint8_t kClientVersion = 3;
 /// A daemon replies in the version that it is asked in. Each later one only appends fields.
 inline constexpr std::uint8_t kOldestVersion = 2;
@@ -73,6 +74,7 @@ struct StampUnderTwoKeys {
 /// Answered by `Stamped`.
 struct Get {
   std::string id;
+  bool at_once = false;  ///< No copy is confirmed over the radio.
 };
 /// Answered by `Answers`.
 struct AnswersAt {

@@ -41,6 +41,7 @@ Reply some_report() {
 TEST(Protocol, HasTheDocumentedBytes) {
   EXPECT_EQ(to_hex(encode(Request{1, Now{}})), "030100");
   EXPECT_EQ(to_hex(encode(Request{300, Get{"ab"}})), "03ac0203026162");
+  EXPECT_EQ(to_hex(encode(Request{300, Get{"ab", true}, kVersion})), "05ac020302616201");
   EXPECT_EQ(to_hex(encode(Reply{1, Captured{{5}, 7}, 3})), "0301020a07");
 }
 
@@ -95,9 +96,9 @@ TEST(Protocol, DamagedMessagesAreRefusedOrHaveOneEncoding) {
   EXPECT_GT(refused, 500);
   EXPECT_THAT(
       [] {
-        decode_request(Bytes{5, 1, 0});
+        decode_request(Bytes{6, 1, 0});
       },
-      testing::ThrowsMessage<BadInput>(testing::HasSubstr("version 5")));
+      testing::ThrowsMessage<BadInput>(testing::HasSubstr("version 6")));
 }
 
 TEST(Connection, AsksAnOlderDaemonForItsReportAgain) {
@@ -106,7 +107,7 @@ TEST(Connection, AsksAnOlderDaemonForItsReportAgain) {
   ASSERT_EQ(listen(listener.get(), 2), 0);
   Connection client(folder.path);
   const std::jthread daemon([&] {
-    for (const std::uint8_t expected : {kVersion, kClientVersion}) {
+    for (const std::uint8_t expected : {kReportVersion, kClientVersion}) {
       pollfd waiting{.fd = listener.get(), .events = POLLIN};
       if (poll(&waiting, 1, 60'000) != 1) return;
       Channel server(Descriptor(accept(listener.get(), nullptr, nullptr)));
@@ -114,7 +115,7 @@ TEST(Connection, AsksAnOlderDaemonForItsReportAgain) {
       while (!message && server.fill()) message = server.next();
       const Request request = decode_request(message.value());
       EXPECT_EQ(request.version, expected);
-      server.queue(encode(expected == kVersion ? Reply{kUntagged, Refusal{"too new"}, kOldestVersion}
+      server.queue(encode(expected == kReportVersion ? Reply{kUntagged, Refusal{"too new"}, kOldestVersion}
                                                : Reply{request.tag, Report{.device = 7}, expected}));
       server.flush();
     }

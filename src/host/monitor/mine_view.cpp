@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "device/health/roster_counts.h"
 #include "device/roster/rules.h"
 #include "host/monitor/batteries.h"
 #include "host/monitor/falls.h"
@@ -56,6 +57,7 @@ class Judge {
     discount_faulty_accusers();
     list_neighbours();
     mine_.tolerated_faults = roster_.rules().tolerated_faults;
+    mine_.has_one_outlet = RosterCounts::of(roster_, gateway_).has_one_outlet();
     mine_.knows_links = report_.listening_for >= kNeighboursNamed;
     mine_.gateway = name_of(gateway_);
     mine_.archiving = report_.archiving;
@@ -506,7 +508,9 @@ class Judge {
           fmt::format("unsynchronized: {}", describe(health->reason)), cure);
     check(health->disk_failing, Problem::disk_failing, "its disk is full or failing, so it refuses stamps",
           "free the disk with `meshtime collect --free`, or replace it");
-    check(health->exposed_for > kClearWithin, Problem::exposed,
+    // A warning that nothing can end would hide the next.
+    const bool can_be_helped = !mine_.has_one_outlet || health->backlog_age > 0;
+    check(health->exposed_for > kClearWithin && can_be_helped, Problem::exposed,
           fmt::format("its stamps have been exposed to one fall for over {}", age_text(kClearWithin)),
           "mend the radio links out of its part of the mine; if they are sound, stamp less there, or add a "
           "gateway");
@@ -647,6 +651,8 @@ std::string MineView::records() const {
     text += fmt::format(". The backlogs that shrink will be archived in about {}", age_text(*drains_in));
   if (room_lasts)
     text += fmt::format(". {} has room for a cut of only {}", least_room_on, age_text(*room_lasts));
+  if (has_one_outlet && oldest_exposed > 0)
+    text += ". The mine is no longer than a fall and has one gateway, so even its archived stamps count as exposed";
   return fmt::format("{}. Oldest stamp exposed to a fall: {}.", text,
                      oldest_exposed > 0 ? age_text(oldest_exposed)
                      : unheard > 0      ? "none that is known"

@@ -477,6 +477,17 @@ TEST_F(MineViewTest, AStampThatIsExposedForOverAMinuteIsNotHealthy) {
   EXPECT_THAT(to_prometheus(metrics), HasSubstr("\nmeshtime_mine_oldest_exposed_seconds 64"));
 }
 
+TEST_F(MineViewTest, ASmallMineWithOneArchiveSaysWhyItsStampsAreExposedAndStaysHealthy) {
+  update(RosterAuthority(test_key(~0U), TrueTime{}).revoke(*roster, std::vector<DeviceId>{4}));
+  report.devices.pop_back();
+  report.devices[2].health.exposed_for = 64 * kSecond;
+  EXPECT_FALSE(view().has("exposed"));
+  EXPECT_EQ(view().oldest_exposed, 64 * kSecond);
+  EXPECT_THAT(view().records(), HasSubstr("has one gateway"));
+  report.devices[2].health.backlog_age = 40 * kSecond;
+  EXPECT_TRUE(view().has("exposed"));
+}
+
 TEST_F(MineViewTest, ItAdvisesNoCommandOnAGatewayThatIsDead) {
   report.gateways_in_touch.clear();
   report.devices[3].age = report.devices[4].age = 200 * kSecond;

@@ -59,20 +59,24 @@ void Clearance::await(Waiting one) {
   waiting_.push_back(std::move(one));
 }
 
-void Clearance::confirm(const StampId& stamp, std::function<void(const Verdict&)> then) {
-  if (stamp.log.device != context_.self()) return then({});
+Clearance::Verdict Clearance::verdict(const Place& place, Uptime since) const {
+  return {ledger_.assess_since(place.log, since).is_clear(place.seq), near_.copies_of(place, since)};
+}
+
+void Clearance::confirm(const StampId& stamp, bool at_once, std::function<void(const Verdict&)> then) {
+  const Place place{stamp.log, stamp.seq};
+  if (at_once || stamp.log.device != context_.self()) return then(verdict(place, context_.now));
   const bool goes_on =
       context_.now - run_.answered <= kGapInARun && !run_.ends.due(context_.now) && stamp != run_.last;
   const bool reads_on = goes_on || !waiting_.empty();
   if (!goes_on) run_ = {context_.now};
   run_.last = stamp;
-  const Place place{stamp.log, stamp.seq};
   const auto answer = [this, place, since = run_.began, then = std::move(then)] {
     if (since == run_.began) {
       run_.answered = context_.now;
       run_.ends.no_later_than(context_.now + kLongestRun);
     }
-    then({ledger_.assess_since(place.log, since).is_clear(place.seq), near_.copies_of(place, since)});
+    then(verdict(place, since));
   };
   await({place, run_.began, answer, reads_on});
 }

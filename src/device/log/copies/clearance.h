@@ -33,8 +33,9 @@ class Clearance {
         hand_over_(hand_over),
         near_(near) {}
 
-  /// Calls `then`, perhaps from within this, once the verdict is as sure as it will soon be.
-  void confirm(const StampId& stamp, std::function<void(const Verdict&)> then);
+  /// Calls `then`, perhaps from within this, once the verdict is as sure as it will soon be. `at_once`,
+  /// nobody is asked.
+  void confirm(const StampId& stamp, bool at_once, std::function<void(const Verdict&)> then);
   /// The same, for the places of that log whose far copies have then been proved.
   void confirm_for_a_vehicle(const Place& place, std::function<void(RangeSet spread)> then);
   void run();
@@ -61,6 +62,7 @@ class Clearance {
     Uptime rest_until;  ///< Archives that are slow or silent keep only one client waiting in a while.
   };
 
+  [[nodiscard]] Verdict verdict(const Place& place, Uptime since) const;
   void await(Waiting one);
   /// Asks for the words that the entry lacks. Returns until when they are worth waiting for: one who is
   /// silent keeps only the first client waiting.

@@ -175,6 +175,82 @@ TEST(HandOver, AStampGetsAFarCopyThoughItsVehicleWasOffWhenArchivesWereLost) {
   }
 }
 
+TEST(HandOver, OneHoldersWordDoesNotEndTheReport) {
+  Road road(1, {});
+  road.is_parked = true;
+  road.run(kClearWithin);
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  const std::array holders{issued.receipts.at(0).holder, issued.receipts.at(1).holder};
+  const DeviceId lead = lead_among(holders, kVehicle);
+  road.nodes[holders[0] + holders[1] - lead].jammed = true;
+  for (int second = 0; second < 100; ++second, road.run(kSecond))
+    ASSERT_EQ(road.report(kVehicle).exposed, 1U) << second;
+}
+
+// Its far copies are then nobody's to watch.
+TEST(HandOver, AVehicleMissesHoldersThatHadAssuredIt) {
+  for (const std::set<DeviceId>& gateways : {std::set<DeviceId>{0}, {}}) {
+    Road road(1, gateways);
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    road.run(2 * kClearWithin);
+    ASSERT_FALSE(road.is_reported(issued));
+    for (const DeviceId holder : road.holders_of(issued)) holder == kVehicle ? void() : road.stop(holder);
+    road.run(4 * kClearWithin);
+    EXPECT_TRUE(road.is_reported(issued) || road.is_clear(issued)) << gateways.size();
+    road.run(5 * kClearWithin);
+    EXPECT_TRUE(road.is_clear(issued)) << gateways.size();
+    EXPECT_FALSE(road.is_reported(issued)) << gateways.size();
+  }
+}
+
+TEST(HandOver, AStampGetsAFarCopyThoughItsVehicleWasAwayWhenArchivesWereLost) {
+  for (const DeviceId lost : {1U, 2U}) {
+    Road road(1, {0, 1});
+    road.is_parked = true;
+    road.run(kClearWithin);
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    road.run(3 * kSecond);
+    road.nodes[kVehicle].cut_off = true;
+    road.run(kClearWithin);
+    for (DeviceId gateway = 0; gateway < lost; ++gateway) {
+      road.stop(gateway);
+      road.nodes[gateway].archive = {};
+    }
+    road.nodes[kVehicle].cut_off = false;
+    road.run(6 * kClearWithin);
+    EXPECT_TRUE(road.is_clear(issued)) << lost;
+    EXPECT_FALSE(road.is_reported(issued)) << lost;
+  }
+}
+
+TEST(HandOver, AMovingVehicleCountsItsLostCopiesAndMakesThemAllAgain) {
+  constexpr DeviceId kTruck = 9;
+  LogMesh mesh(kTruck + 1, 1, {}, kMaxDevices, {kTruck});
+  DeviceId place = 2;
+  mesh.is_parted = [&](DeviceId a, DeviceId b) {
+    return std::max(a, b) == kTruck ? std::min(a, b) / 3 != place : (a < 6) != (b < 6);
+  };
+  mesh.run(30 * kSecond);
+  std::vector<StampResult> issued;
+  while (issued.size() < 4 * HandOver::kEntriesAtATime) issued.push_back(mesh.await(mesh.stamp(kTruck)));
+  for (const DeviceId holder : {6U, 7U, 8U}) mesh.wipe(holder), mesh.stop(holder);
+  for (int lap = 0; lap < 5; ++lap, mesh.run(40 * kSecond)) place = static_cast<DeviceId>(lap % 2);
+  EXPECT_GE(mesh.fewest_disks(issued), 3);
+  EXPECT_EQ(mesh.report(kTruck).short_of_copies, 0U);
+}
+
+// It leads for the second, and learns from that upload that the archive has the first.
+TEST(HandOver, AHolderThatWaitsForTheLeadMakesItsFarCopyOnTime) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Road road(seed, {0});
+    for (int turn = 0; turn < 60; ++turn, road.run(4 * kSecond)) {
+      if (turn % 3 == 0) road.stamp(kVehicle);
+      for (const LogMesh::Node& node : road.nodes)
+        ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 5 / 6) << node.device << " of " << seed;
+    }
+  }
+}
+
 TEST(HandOver, NobodyReportsALateStampInACalmHour) {
   for (const std::set<DeviceId>& gateways : {std::set<DeviceId>{0, kVehicle - 1}, {0}, {}}) {
     Road road(1, gateways);

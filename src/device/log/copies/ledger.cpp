@@ -275,7 +275,7 @@ Assessment Ledger::assess(const LogId& log, Freshness needed) const {
       duty == Duty::holder ? RangeSet() : state.stored - at_the_surface(state, needed.archives);
   Assessment need =
       meshtime::assess({state, log.stream, duty, underground.empty() ? Spread{} : spread(log, needed),
-                        needed.archives, has_one_outlet(), context_.has_gateways(), deferred(log, duty)});
+                        needed.archives, context_.has_one_outlet(), context_.has_gateways(), deferred(log, duty)});
   if (const RangeSet spread = need.clear & underground; !spread.empty() && log.stream == Stream::stamps) {
     RangeSet vouched = held_twice(state.copies, Copy::Kind::near) | (state.archived() & held_once(state.copies, Copy::Kind::near));
     if (!context_.moves()) vouched = {};
@@ -330,7 +330,7 @@ void Ledger::note_fresh_assurance(DeviceId holder, const Place& asked, const Ran
 // It may have been relieved by archives that are lost, and its vehicle may never have heard of those.
 void Ledger::note_still_owed(const LogId& log, const RangeSet& places) {
   const LogState& state = store_.state(log);
-  const RangeSet out = has_one_outlet() ? state.archived() : at_the_surface(state, context_.now - kWordLasts);
+  const RangeSet out = context_.has_one_outlet() ? state.archived() : at_the_surface(state, context_.now - kWordLasts);
   store_.entrust(log, (places & state.held()) - out);
 }
 
@@ -386,7 +386,7 @@ std::uint64_t Ledger::overdue_copies() const {
 
 void Ledger::look_after(const LogId& log) {
   const LogState& state = store_.state(log);
-  const RangeSet out = out_of_the_mine(state, has_one_outlet());
+  const RangeSet out = out_of_the_mine(state, context_.has_one_outlet());
   if (!(state.entrusted & out).empty()) {
     const RangeSet rest = state.entrusted - out;
     store_.relieve(log, std::min(assess(log).first_owed, rest.empty() ? state.end : rest.first()), false);

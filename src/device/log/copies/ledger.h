@@ -162,9 +162,6 @@ class Ledger {
   /// A vehicle's places for which two devices speak: its holders, or one of them and an archive.
   [[nodiscard]] RangeSet vouched_twice(const LogId& log, Freshness needed) const;
   [[nodiscard]] Spread spread_by_assurances(const LogId& log, Freshness needed) const;
-  [[nodiscard]] bool has_one_outlet() const {
-    return context_.is_small_mine() && !context_.has_two_gateways();
-  }
   /// A gateway names the holders that fall silent, so its round vouches for the rest.
   void renew_assurances(const net::Advert& advert);
   [[nodiscard]] RangeSet deferred(const LogId& log, Duty duty) const;
