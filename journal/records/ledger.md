@@ -3,6 +3,8 @@
 Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s,
 where it did for 100 s, ten minutes or six hours. Its stamps are copied again within three minutes, where that took twelve. No stored format changed.
 
+**Status:** Partly replaced by [one meaning of clear](one-meaning-of-clear.md), which dates holders' words too, and gives a client none from before its request.
+
 ## The problem
 
 "Exposed" was worked out twice. Reports left out gateways that were silent when asked, and the sender counted them, so stamps were reported and not copied (R925).

@@ -2,7 +2,7 @@
 
 A far holder proves its copy when a client asks, and silence gives null.
 
-**Status:** Partly replaced: with no survey, [a plain tunnel can be proven](proving-where-a-far-holder-lies.md), and the rest is reported as exposed.
+**Status:** Partly replaced: a client is now told only [what is said after it asks](one-meaning-of-clear.md), and with no survey the reports go by [lists of neighbours](one-map-of-the-tunnels.md).
 
 ## A far holder's word
 

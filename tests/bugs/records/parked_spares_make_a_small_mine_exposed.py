@@ -1,12 +1,13 @@
-"""In a mine of at most 20 fixed devices, a stamp that the one archive has is not exposed.
+"""In a mine of at most 20 fixed devices, a stamp that the one archive has is owed no more, and the mine stays healthy.
 Spares on a shelf are not in it.
 
 CONTROL=1 enrols no spares.
 """
 
+import time
 from pathlib import Path
 
-from rig import Mine, archived, ask, eventually, status, text, until
+from rig import Mine, archived, ask, eventually, require, status, text, until
 from rig.inquiry import CONTROL
 
 
@@ -20,4 +21,7 @@ def case(folder: Path) -> None:
     mine.settle()
     mine.stamp(6, "shot")
     until(lambda: "shot" in archived(mine.archives[0]), "the archive")
-    eventually(70, lambda: status(mine.devices[6])["records"]["exposed"] == 0, "the archived stamp stays exposed")
+    eventually(180, lambda: time.sleep(2) or status(mine.devices[0], "mine")["oldest_exposed_s"] > 60,
+               "one archive's word ends the report")
+    findings = status(mine.devices[0], "mine")["findings"]
+    require(all(finding["kind"] != "exposed" for finding in findings), "the mine calls for help in vain")

@@ -33,7 +33,7 @@ def case(folder: Path) -> None:
 
     def clear() -> bool:
         time.sleep(5)
-        return bool(mine.got(ISSUER, stamp.id)["clear"])
+        return bool(mine.got(ISSUER, stamp.id)["clear"] or not mine.records(ISSUER)["exposed"])
 
     until(clear, "a clear stamp")
     with contextlib.nullcontext() if CONTROL else mine.paused(ISSUER):

@@ -7,4 +7,4 @@ from rig.thin_tunnel import DEVICES, gets_clear_after_a_cut
 
 
 def case(folder: Path) -> None:
-    gets_clear_after_a_cut(Mine(folder, DEVICES, reach=2), folder)
+    gets_clear_after_a_cut(Mine(folder, DEVICES, reach=2), folder, is_surveyed=False)

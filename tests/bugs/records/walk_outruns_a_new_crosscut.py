@@ -32,7 +32,8 @@ def case(folder: Path) -> None:
 
     def clear() -> list[int]:
         time.sleep(2)
-        return [issuer for issuer, stamp in stamps.items() if mine.got(issuer, stamp.id)["clear"]]
+        return [issuer for issuer, stamp in stamps.items()
+                if mine.got(issuer, stamp.id)["clear"] or not mine.records(issuer)["exposed"]]
 
     until(lambda: len(clear()) == len(stamps), "clear stamps")
     mine.heal()

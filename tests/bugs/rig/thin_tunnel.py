@@ -11,7 +11,8 @@ DEVICES = 28
 FALL = range(20)
 
 
-def gets_clear_after_a_cut(mine: Mine, folder: Path) -> None:
+def gets_clear_after_a_cut(mine: Mine, folder: Path, *, is_surveyed: bool = True) -> None:
+    """With no survey its ends may lie side by side, so `get` must not vouch for what `status` no longer reports."""
     mine.start()
 
     def is_clear(stamp: meshtime.Stamp) -> bool:
@@ -34,7 +35,8 @@ def gets_clear_after_a_cut(mine: Mine, folder: Path) -> None:
     require(not is_clear(stamp), "a stamp that ten devices hem in is called clear")
     require(records().get("exposed") == 1 and records()["exposed_for_s"] >= 15, "status does not show it as exposed")
     mine.heal()
-    eventually(90, lambda: is_clear(stamp), "it never gets clear")
+    eventually(90, lambda: is_clear(stamp) if is_surveyed else records()["exposed"] == 0, "it never gets clear")
+    require(is_clear(stamp) == is_surveyed, "`get` goes by a distance that no survey bears out")
     require(records()["exposed"] == 0, "status still shows it as exposed")
     mine.stop(*FALL)
     require(any(survives(stamp, number) for number in mine.running), "a stamp that was called clear is lost")

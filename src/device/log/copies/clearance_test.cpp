@@ -67,8 +67,9 @@ TEST(Copies, OfAHolderThatSignedAndKeptNothingAreNotCountedAndAreMadeAgain) {
     ASSERT_EQ(mesh.fewest_disks(issued), 2);
     mesh.run(kSecond);
     for (const StampResult& one : issued) {
+      const int before = mesh.disks_with(one);
       const int copies = mesh.get(0, one.id).copies;
-      EXPECT_EQ(copies, mesh.disks_with(one)) << one.id;
+      EXPECT_TRUE(copies >= before && copies <= mesh.disks_with(one)) << one.id;
       if (!in_a_row) mesh.run(kSecond / 10);
     }
     mesh.run(kClearWithin);

@@ -1,0 +1,40 @@
+# One meaning of clear
+
+`assess` alone says what is clear, given the freshness that its user needs. Every word about a copy has a speaker and a date. No stored format changed, and devices of 0.7 ignore what was added to the radio.
+
+## The problem
+
+Four functions decided it: for the sender, for `status`, for a gateway's report and for `get`. False answers lay between them. Only archives' words were dated, and a vehicle's assurances had no speaker.
+
+| user | archives | far holders | a vehicle's holders | distance by |
+| --- | --- | --- | --- | --- |
+| reports | 96 s | 3 minutes | 10 minutes | survey or lists |
+| sending, and relieving holders | until refuted | until doubted | until refuted | survey, lists or the relays' reckoning |
+| `get` | since the request | since the request | since the request | survey |
+
+A lapse is reported, and sends nothing, for the reason that [the ledger](ledger.md) gives. Erasing already asks afresh, and takes only archives' proofs.
+
+## How fresh a client's answer is
+
+| option | verdict |
+| --- | --- |
+| A word serves for 2 s | A gateway that is killed still counts for the next `get`. |
+| Each request has its own question | True, but reading 10,000 records out of a battery device would be 10,000 journeys to the gateway. |
+| A ration of questions, and null past it | A loop over sound stamps would get null for most. |
+| **Its own question, but a run of different stamps shares one for a second** | Kept. Asking after one stamp again is never part of a run. 300 stamps in a row cost under 60 messages. |
+
+`wait_delivered` polls by `get`, up to 50 times a second, so it asks for an answer with no questions. That took version 5 of the local protocol. A daemon of 0.7 is asked again in version 3.
+
+## Renewing a vehicle's assurances
+
+| option | verdict |
+| --- | --- |
+| Hand a lapsed entry to new holders | A vehicle on a long road would copy its history for ever. Only the old ration does so. |
+| Rounds alone | A gateway names a silent device ever more rarely, so a round says nothing to a vehicle that missed the last. They renew only a word of the last 96 s. |
+| **Ask one holder each 4 s, oldest first, and let rounds spare most of that** | Kept. Three silences refute a holder. |
+
+A vehicle listed only 32 holders, and could not have asked the rest. It now lists 128, as any device does. The list is long only while entries are in fewer than two archives.
+
+## Cost
+
+COST
