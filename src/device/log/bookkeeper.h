@@ -62,9 +62,10 @@ class Bookkeeper {
        .on_handed_over = [this](const Place& place, std::optional<DeviceId> lead) { take_over(place, lead); },
        .on_still_owed = [this](const LogId& log, const RangeSet& places) { take_back(log, places); },
        .spread = [this](const LogId& log) { return ledger.spread_for_its_vehicle(log); },
-       .confirm = [this](const Place& place, std::function<void(RangeSet)> then) {
-         clearance.confirm_for_a_vehicle(place, std::move(then));
-       }}};
+       .confirm =
+           [this](const Place& place, std::function<void(RangeSet)> then) {
+             clearance.confirm_for_a_vehicle(place, std::move(then));
+           }}};
   NearCopies near{context, store, replicator, network.surroundings, holder, ledger};
   HolderWatch watch{context, store,        replicator, restorer, catch_up, network.surroundings,
                     ledger,  archive_watch};

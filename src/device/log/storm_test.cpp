@@ -155,7 +155,8 @@ class Crosscut : public testing::TestWithParam<std::tuple<bool, DeviceId>> {
 
   /// With no survey, only the report ever calls it so.
   bool is_called_clear() {
-    return mesh.get(0, stamp.id).clear == true || (!std::get<bool>(GetParam()) && mesh.report(0).exposed == 0);
+    return mesh.get(0, stamp.id).clear == true ||
+           (!std::get<bool>(GetParam()) && mesh.report(0).exposed == 0);
   }
 
   void tell_of_an_opening(DeviceId device, std::uint8_t hops_left) {

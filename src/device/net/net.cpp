@@ -39,7 +39,8 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   if (notice == Notice::neighbours) surroundings.on_list(from, body.subspan(1));
   if (notice == Notice::strays) surroundings.on_strays(from, body.subspan(1));
   if (notice == Notice::opening && body.size() > 1)
-    on_opening({std::min(body[1], kHopsOfAnOpening), context_.now - (body.size() > 2 ? body[2] : 0) * kSecond});
+    on_opening(
+        {std::min(body[1], kHopsOfAnOpening), context_.now - (body.size() > 2 ? body[2] : 0) * kSecond});
 }
 
 void Net::on_delivery(const Delivery& delivery) {
@@ -55,7 +56,8 @@ void Net::on_opening(Opening opening) {
     last_opening_->hops_left = opening.hops_left;
   } else {
     const Opening waiting = waiting_opening_.value_or(opening);
-    waiting_opening_ = opening = {std::max(opening.hops_left, waiting.hops_left), std::max(opening.at, waiting.at)};
+    waiting_opening_ =
+        opening = {std::max(opening.hops_left, waiting.hops_left), std::max(opening.at, waiting.at)};
     if (context_.now < next_opening_) return;
     last_opening_ = std::exchange(waiting_opening_, std::nullopt);
     next_opening_ = context_.now + kOpeningsApart;
@@ -66,7 +68,8 @@ void Net::on_opening(Opening opening) {
   Bytes body{static_cast<std::uint8_t>(Notice::opening), static_cast<std::uint8_t>(opening.hops_left - 1)};
   if (const Nanos seconds = (context_.now - opening.at) / kSecond; seconds > 0)
     body.push_back(static_cast<std::uint8_t>(std::min<Nanos>(seconds, UINT8_MAX)));
-  (void)context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = std::move(body)});
+  (void)context_.air.send(
+      {.kind = MessageKind::uplink, .priority = Priority::health, .body = std::move(body)});
 }
 
 void Net::on_advert(DeviceId from, ByteView body, bool is_answer) {

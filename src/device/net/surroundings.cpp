@@ -154,7 +154,8 @@ Path Surroundings::range_of(DeviceId device, int times) const {
 
 const Path& Surroundings::in_range(DeviceId anchor) const {
   follow_survey();
-  if (in_range_.empty() || in_range_[0] != anchor) in_range_ = range_of(anchor, anchor == context_.self() ? 1 : 2);
+  if (in_range_.empty() || in_range_[0] != anchor)
+    in_range_ = range_of(anchor, anchor == context_.self() ? 1 : 2);
   return in_range_;
 }
 
@@ -267,7 +268,8 @@ void Surroundings::on_strays(DeviceId from, ByteView bytes) {
     return;
   for (const SignedList& list : read_signed_lists(bytes.first(std::min(bytes.size(), 2 * kLongestList)))) {
     const DeviceId stray = list.device;
-    if (strays_.size() >= kMaxListed || contains(strays_, stray) || !contains(heard_by(from), stray)) continue;
+    if (strays_.size() >= kMaxListed || contains(strays_, stray) || !contains(heard_by(from), stray))
+      continue;
     strays_at_ = context_.now + kSecond / 2;
     const std::optional<NeighbourList> said = list.read();
     if (said && contains(said->hears, from) && survey_.is_surveyed(stray) &&
@@ -280,7 +282,8 @@ void Surroundings::tell_of_strays() {
   Writer out;
   out.byte(static_cast<std::uint8_t>(Notice::strays));
   for (const Known& one : known_) {
-    if (contains(strays_, one.device) && !one.list.bytes.empty() && out.view().size() < context_.usual_bytes() / 4)
+    if (contains(strays_, one.device) && !one.list.bytes.empty() &&
+        out.view().size() < context_.usual_bytes() / 4)
       write_signed_list(out, one.list);
   }
   if (out.view().size() > 1)

@@ -73,7 +73,8 @@ namespace {
 
 std::uint8_t version_for(const RequestBody& body) {
   if (const auto* get = std::get_if<Get>(&body); get != nullptr && get->at_once) return kVersion;
-  const bool is_for_a_report = std::holds_alternative<AskReport>(body) || std::holds_alternative<AskMine>(body);
+  const bool is_for_a_report =
+      std::holds_alternative<AskReport>(body) || std::holds_alternative<AskMine>(body);
   return is_for_a_report ? kReportVersion : kClientVersion;
 }
 

@@ -116,7 +116,7 @@ TEST(Connection, AsksAnOlderDaemonForItsReportAgain) {
       const Request request = decode_request(message.value());
       EXPECT_EQ(request.version, expected);
       server.queue(encode(expected == kReportVersion ? Reply{kUntagged, Refusal{"too new"}, kOldestVersion}
-                                               : Reply{request.tag, Report{.device = 7}, expected}));
+                                                     : Reply{request.tag, Report{.device = 7}, expected}));
       server.flush();
     }
   });

@@ -652,7 +652,9 @@ std::string MineView::records() const {
   if (room_lasts)
     text += fmt::format(". {} has room for a cut of only {}", least_room_on, age_text(*room_lasts));
   if (has_one_outlet && oldest_exposed > 0)
-    text += ". The mine is no longer than a fall and has one gateway, so even its archived stamps count as exposed";
+    text +=
+        ". The mine is no longer than a fall and has one gateway, so even its archived stamps count as "
+        "exposed";
   return fmt::format("{}. Oldest stamp exposed to a fall: {}.", text,
                      oldest_exposed > 0 ? age_text(oldest_exposed)
                      : unheard > 0      ? "none that is known"

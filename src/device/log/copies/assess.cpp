@@ -58,7 +58,8 @@ Assessment assess(const Facts& facts) {
 
 std::optional<bool> Assessment::is_clear(Seq seq) const {
   if (clear.contains(seq)) return true;
-  const bool may_be = (exposed - unspread).contains(seq) || (state.erased - state.unrefillable()).contains(seq);
+  const bool may_be =
+      (exposed - unspread).contains(seq) || (state.erased - state.unrefillable()).contains(seq);
   return may_be ? std::nullopt : std::optional(false);
 }
 

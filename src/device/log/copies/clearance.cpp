@@ -48,7 +48,8 @@ Uptime Clearance::seek_words(const Waiting& one) {
   const Assessment need = ledger_.assess_since(one.place.log, one.since);
   if (!need.exposed.contains(one.place.seq)) return until;
   // A vehicle can make do with one archive, beside a holder's word.
-  if ((at_the_surface(need.state, kLongAgo) | (need.state.archived() & need.state.far)).contains(one.place.seq))
+  if ((at_the_surface(need.state, kLongAgo) | (need.state.archived() & need.state.far))
+          .contains(one.place.seq))
     until = std::max(until, seek_archives(one));
   return std::max(until, seek_proofs(one));
 }

@@ -179,7 +179,8 @@ TEST(Exposure, DoesNotComeBackWithTheEchoOfTwoHeals) {
   for (const DeviceId device : watched) mesh.await(mesh.stamp(device));
   mesh.run(kClearWithin);
   for (int second = 0; second < 180; ++second, mesh.run(kSecond)) {
-    for (const DeviceId device : watched) ASSERT_EQ(mesh.report(device).exposed, 0U) << device << " at " << second;
+    for (const DeviceId device : watched)
+      ASSERT_EQ(mesh.report(device).exposed, 0U) << device << " at " << second;
   }
 }
 

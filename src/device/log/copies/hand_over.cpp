@@ -107,11 +107,13 @@ void HandOver::renew_an_assurance() {
     if (resting.empty()) continue;
     const RangeSet exposed = ledger_.assess(log).exposed;
     for (const Copy& copy : state.copies) {
-      if (copy.kind != Copy::Kind::near || ((copy.assured | (copy.held & exposed)) & resting).empty()) continue;
+      if (copy.kind != Copy::Kind::near || ((copy.assured | (copy.held & exposed)) & resting).empty())
+        continue;
       Contact& contact = contacts_[copy.device];
       const Nanos since_asked = context_.now - contact.asked.try_emplace(log, kLongAgo).first->second;
       const bool is_old = context_.now - copy.said >= kRenewAfter || contact.silences > 0;
-      if (since_asked >= (is_old ? kAskAfter : HolderWatch::kAskEvery)) due.emplace_back(copy.said, copy.device, log);
+      if (since_asked >= (is_old ? kAskAfter : HolderWatch::kAskEvery))
+        due.emplace_back(copy.said, copy.device, log);
     }
   }
   sort_all(due);
@@ -195,7 +197,8 @@ void HandOver::forget_the_archived() {
 
 RangeSet HandOver::abandoned(const LogId& log, const RangeSet& places) const {
   const LogState& state = store_.state(log);
-  const RangeSet old = places & state.copied & state.held() & RangeSet(0, ledger_.end_of_older(log, kFirstReview));
+  const RangeSet old =
+      places & state.copied & state.held() & RangeSet(0, ledger_.end_of_older(log, kFirstReview));
   if (old.empty()) return {};
   std::vector<Copy> answering = state.copies;
   std::erase_if(answering, [&](const Copy& copy) {
@@ -223,7 +226,8 @@ void HandOver::review() {
   } else if (context_.now >= doubts_at_) {
     const auto in_doubt = [&](const LogId& log) {
       const Assessment need = ledger_.assess(log);
-      return abandoned(log, need.unproven | ((need.exposed & need.state.far) - at_the_surface(need.state, kLongAgo)));
+      return abandoned(
+          log, need.unproven | ((need.exposed & need.state.far) - at_the_surface(need.state, kLongAgo)));
     };
     doubts_every_ = copy_again(in_doubt) ? std::min(2 * doubts_every_, kLongestReview) : kFirstReview;
     doubts_at_ = context_.now + doubts_every_;

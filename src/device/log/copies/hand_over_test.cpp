@@ -246,7 +246,8 @@ TEST(HandOver, AHolderThatWaitsForTheLeadMakesItsFarCopyOnTime) {
     for (int turn = 0; turn < 60; ++turn, road.run(4 * kSecond)) {
       if (turn % 3 == 0) road.stamp(kVehicle);
       for (const LogMesh::Node& node : road.nodes)
-        ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 5 / 6) << node.device << " of " << seed;
+        ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 5 / 6)
+            << node.device << " of " << seed;
     }
   }
 }

@@ -245,7 +245,8 @@ void Holder::prove(const TaskPtr& task) {
               [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
                 span.first = seq + 1;
                 const std::uint64_t nonce = task->request.nonce.value_or(0);
-                if (stored) task->proof = task->proof.value_or(0) + proof_of(*stored, nonce, context_.scheme());
+                if (stored)
+                  task->proof = task->proof.value_or(0) + proof_of(*stored, nonce, context_.scheme());
                 prove(task);
               });
 }

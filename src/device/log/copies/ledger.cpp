@@ -224,7 +224,9 @@ Spread Ledger::spread(const LogId& log, Freshness needed) const {
     if (const auto places = audit.unconfirmed.find(log); places != audit.unconfirmed.end())
       unconfirmed = unconfirmed | places->second;
   }
-  const auto stands = [&](const Copy& copy) { return copy.kind != Copy::Kind::far || !is_in_doubt(copy.device); };
+  const auto stands = [&](const Copy& copy) {
+    return copy.kind != Copy::Kind::far || !is_in_doubt(copy.device);
+  };
   const auto is_stale = [&](const Copy& copy) {
     return copy.kind == Copy::Kind::far && stands(copy) && !has_proven(copy, log, needed);
   };
@@ -232,9 +234,10 @@ Spread Ledger::spread(const LogId& log, Freshness needed) const {
   using enum Topology::Apart;
   const RangeSet unowed = log.stream == Stream::journal ? state.far : RangeSet();
   const RangeSet proven = topology_.spread(state, surely, stands) - unconfirmed;
-  const RangeSet fresh = needed.is_strict || std::ranges::any_of(state.copies, is_stale)
-                             ? proven & topology_.spread(state, needed.is_strict ? surveyed : surely, is_fresh)
-                             : proven;
+  const RangeSet fresh =
+      needed.is_strict || std::ranges::any_of(state.copies, is_stale)
+          ? proven & topology_.spread(state, needed.is_strict ? surveyed : surely, is_fresh)
+          : proven;
   return {fresh | unowed, proven | unowed, topology_.spread(state, probably) | unowed};
 }
 
@@ -273,11 +276,12 @@ Assessment Ledger::assess(const LogId& log, Freshness needed) const {
   const Duty duty = duty_to(log);
   const RangeSet underground =
       duty == Duty::holder ? RangeSet() : state.stored - at_the_surface(state, needed.archives);
-  Assessment need =
-      meshtime::assess({state, log.stream, duty, underground.empty() ? Spread{} : spread(log, needed),
-                        needed.archives, context_.has_one_outlet(), context_.has_gateways(), deferred(log, duty)});
+  Assessment need = meshtime::assess(
+      {state, log.stream, duty, underground.empty() ? Spread{} : spread(log, needed), needed.archives,
+       context_.has_one_outlet(), context_.has_gateways(), deferred(log, duty)});
   if (const RangeSet spread = need.clear & underground; !spread.empty() && log.stream == Stream::stamps) {
-    RangeSet vouched = held_twice(state.copies, Copy::Kind::near) | (state.archived() & held_once(state.copies, Copy::Kind::near));
+    RangeSet vouched = held_twice(state.copies, Copy::Kind::near) |
+                       (state.archived() & held_once(state.copies, Copy::Kind::near));
     if (!context_.moves()) vouched = {};
     for (const Copy& copy : state.copies) {
       if (copy.kind == Copy::Kind::far && has_proven(copy, log, needed)) vouched = vouched | copy.held;
@@ -330,7 +334,8 @@ void Ledger::note_fresh_assurance(DeviceId holder, const Place& asked, const Ran
 // It may have been relieved by archives that are lost, and its vehicle may never have heard of those.
 void Ledger::note_still_owed(const LogId& log, const RangeSet& places) {
   const LogState& state = store_.state(log);
-  const RangeSet out = context_.has_one_outlet() ? state.archived() : at_the_surface(state, context_.now - kWordLasts);
+  const RangeSet out =
+      context_.has_one_outlet() ? state.archived() : at_the_surface(state, context_.now - kWordLasts);
   store_.entrust(log, (places & state.held()) - out);
 }
 

@@ -35,11 +35,11 @@ class Ledger {
 
   /// What came of asking a far holder. It may lie, or lose its disk.
   struct Audit {
-    bool silent = false;    ///< It left the last question unanswered.
-    bool on_trial = false;  ///< Until its next check has ended, as each new one is.
-    bool failed = false;    ///< Its last answer to a check was no proof.
+    bool silent = false;       ///< It left the last question unanswered.
+    bool on_trial = false;     ///< Until its next check has ended, as each new one is.
+    bool failed = false;       ///< Its last answer to a check was no proof.
     Uptime proven = kLongAgo;  ///< When it was asked for its last proof.
-    LogId proven_log;  ///< With a proof it says what it has of that log, and of no other.
+    LogId proven_log;          ///< With a proof it says what it has of that log, and of no other.
     /// Places that it would have spread together with another holder, which got them after it last spoke.
     std::map<LogId, RangeSet> unconfirmed;
     Uptime unconfirmed_since;
@@ -121,7 +121,8 @@ class Ledger {
   /// Whether it is time to learn if others have got a vehicle's entries to the archives.
   [[nodiscard]] bool awaits_others(const LogId& log) const;
 
-  /// The far copies, or for a vehicle the holders, whose words since then could make it clear, and are lacking.
+  /// The far copies, or for a vehicle the holders, whose words since then could make it clear, and are
+  /// lacking.
   [[nodiscard]] std::vector<const Copy*> awaited_proofs(const Place& place, Uptime since) const;
 
  private:

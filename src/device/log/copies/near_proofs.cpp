@@ -96,7 +96,8 @@ void NearProofs::check(Proof proof, RangeSet left, std::uint64_t nonce, std::uin
   left.remove(place);
   store_.load(proof.log, place, Check::none,
               [this, proof, left, nonce, rest](Seq, const std::optional<StoredEntry>& stored) mutable {
-                if (stored) return check(proof, left, nonce, rest - proof_of(*stored, nonce, context_.scheme()));
+                if (stored)
+                  return check(proof, left, nonce, rest - proof_of(*stored, nonce, context_.scheme()));
                 // The fault is this disk's. The entries before it may still be asked about alone.
                 proof.proven = {};
                 proof.asked.end = proof.asked.first + 1;

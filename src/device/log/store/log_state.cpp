@@ -176,7 +176,8 @@ std::optional<LogState> decode_log_state(ByteView value) {
   }
   if (!in.rest().empty()) state.thin = version < 5 ? Thinness{{RangeSet::read(in)}} : Thinness::read(in);
   if (version < 5) state.far = state.far - only_stopped_short(state.copies);
-  for (Copy& copy : state.copies) copy.assured = copy.kind == Copy::Kind::near ? copy.held & state.far : RangeSet();
+  for (Copy& copy : state.copies)
+    copy.assured = copy.kind == Copy::Kind::near ? copy.held & state.far : RangeSet();
   while (in.ok() && !in.rest().empty()) state.follows.push_back(in.word<BootId>());
   return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }

@@ -65,9 +65,9 @@ struct LogState {
   RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
   Thinness thin;            ///< What an archive still lacked once it had been sent all their receipts.
   std::vector<Copy> copies;
-  RangeSet far;  ///< A journal's entries that need no far copy, or a vehicle's that were `assured_once`.
-  RangeSet urgent;     ///< Alarms that are still pressed on.
-  Uptime alarm_at;     ///< When the last of those came, in this start.
+  RangeSet far;     ///< A journal's entries that need no far copy, or a vehicle's that were `assured_once`.
+  RangeSet urgent;  ///< Alarms that are still pressed on.
+  Uptime alarm_at;  ///< When the last of those came, in this start.
   RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.
 
   // These are kept for the device's own logs.
