@@ -37,4 +37,13 @@ A vehicle listed only 32 holders, and could not have asked the rest. It now list
 
 ## Cost
 
-COST
+The median and p99 current of a tunnel of 36 sleepers on 16 channels, at 0.2 stamps a second, from 400 to 900 s, on seed 5, in mA:
+
+| mine | before | after |
+| --- | --- | --- |
+| two gateways | 0.713, 1.044 | the same |
+| one gateway | 0.751, 1.085 | 0.764, 1.086 |
+| one gateway, two vehicles | 0.791, 0.996 | 0.807, 0.997 |
+| no gateway, two vehicles | 0.723, 0.868 | 0.717, 0.891 |
+
+With one gateway, the 2% is a battery's question to each far holder every two minutes, where it asked every fifteen.

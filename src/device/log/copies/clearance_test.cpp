@@ -66,10 +66,8 @@ TEST(Copies, OfAHolderThatSignedAndKeptNothingAreNotCountedAndAreMadeAgain) {
     }
     ASSERT_EQ(mesh.fewest_disks(issued), 2);
     mesh.run(kSecond);
-    for (const StampResult& one : issued) {
-      const int before = mesh.disks_with(one);
-      const int copies = mesh.get(0, one.id).copies;
-      EXPECT_TRUE(copies >= before && copies <= mesh.disks_with(one)) << one.id;
+    for (std::size_t turn = 0; turn < issued.size(); ++turn) {
+      EXPECT_EQ(mesh.get(0, issued[turn].id).copies, turn % 4 == 2 ? 2 : 3) << turn;
       if (!in_a_row) mesh.run(kSecond / 10);
     }
     mesh.run(kClearWithin);

@@ -13,12 +13,15 @@ constexpr Nanos kPatience = 10 * kSecond;
 constexpr Nanos kAskAfter = kClearWithin / 3;
 /// A holder is asked at least so often about entries that have not got out.
 constexpr Nanos kAskEvery = HandOver::kFirstReview * 3 / 4;
+/// It is missed once it has been silent for the first of these, and wanted for the second.
+constexpr Nanos kMissedAfter = kAskEvery + kPatience;
+constexpr Nanos kAnswerWithin = 3 * kPatience;
 /// One that is silent so often by a way that the map shows is taken to be lost.
 constexpr int kMostSilences = 3;
 /// An assurance is renewed at this age, and one at a time. Where rounds renew it, it is asked for hourly.
 constexpr Nanos kRenewAfter = 3 * kClearWithin;
 constexpr Nanos kBetweenRenewals = 4 * kSecond;
-constexpr Nanos kReviewEvery = 10 * kSecond;
+constexpr Nanos kReviewEvery = 4 * kSecond;
 
 }  // namespace
 
@@ -48,7 +51,9 @@ void HandOver::run() {
             "a vehicle's debts have a timer, or a request out");
   if (context_.now >= trim_at_) forget_the_archived();
   for (auto& [holder, contact] : contacts_) {
-    if (context_.peers().empty() || context_.peer(holder) != nullptr) contact.wanted_since.clear();
+    const RadioPeer* peer = context_.peer(holder);
+    if (peer != nullptr || context_.peers().empty())
+      contact.note_heard(peer != nullptr ? peer->heard : context_.now);
   }
   if (context_.now >= review_at_ && context_.peers().size() >= kWantedReceipts && !replicator_.is_crowded())
     review();
@@ -153,7 +158,7 @@ void HandOver::on_answer(DeviceId holder, const LogId& log, const RangeSet& held
     again_[log] = again_[log] - held;
     return;
   }
-  contact.wanted_since.clear();
+  contact.note_heard(context_.now);
   contact.silences = 0;
   const RangeSet lost = ((held & said->covers(log)) - said->logs[0].held) - at_the_surface(state, kLongAgo);
   if (const Copy* copy = state.copy_at(holder, Copy::Kind::near); copy != nullptr && !lost.empty())
@@ -198,12 +203,13 @@ void HandOver::forget_the_archived() {
 RangeSet HandOver::abandoned(const LogId& log, const RangeSet& places) const {
   const LogState& state = store_.state(log);
   const RangeSet old =
-      places & state.copied & state.held() & RangeSet(0, ledger_.end_of_older(log, kFirstReview));
+      places & state.copied & state.held() & RangeSet(0, ledger_.end_of_older(log, kClearWithin));
   if (old.empty()) return {};
   std::vector<Copy> answering = state.copies;
   std::erase_if(answering, [&](const Copy& copy) {
     const auto contact = contacts_.find(copy.device);
-    return contact != contacts_.end() && contact->second.wanted_since.due(context_.now - kFirstReview);
+    return contact != contacts_.end() && contact->second.wanted_since.due(context_.now - kAnswerWithin) &&
+           context_.now - contact->second.heard >= kMissedAfter;
   });
   return old - held_twice(answering, Copy::Kind::near);
 }

@@ -39,6 +39,12 @@ class HandOver {
     Deadline wanted_since;  ///< Not set while it answers, or is in reach, or nobody is.
     int silences = 0;       ///< In a row, by ways that the map shows.
     std::map<LogId, Uptime> asked;
+    Uptime heard;
+
+    void note_heard(Uptime then) {
+      wanted_since.clear();
+      heard = std::max(heard, then);
+    }
   };
 
   /// The holders of an entry, the lead first.
