@@ -328,7 +328,7 @@ TEST(FarDebt, AVehiclesClearStampHasFixedCopiesAFallApartWhereverItWasSentFrom) 
     place = sends_from;
     mesh.run(kClearWithin);
     ASSERT_EQ(mesh.report(40).exposed, 0U) << sends_from;
-    EXPECT_NE(mesh.get(40, issued.id).clear, false) << sends_from;
+    EXPECT_EQ(mesh.get(40, issued.id).clear, true) << sends_from;
     const std::vector<DeviceId> holders = mesh.holders_of(issued);
     EXPECT_GE(holders[holders.size() - 2] - holders[0], 20U) << sends_from;
   }

@@ -142,6 +142,11 @@ std::vector<Coordinates> TunnelMap::positions_of(const Path& circle) const {
   return positions;
 }
 
+bool TunnelMap::is_out_of_use(DeviceId device) const {
+  const RosterEntry entry = context_.roster().entry(device).value_or(RosterEntry{});
+  return device != context_.self() && (entry.revoked || entry.parked);
+}
+
 const TunnelMap::Node& TunnelMap::node(DeviceId device) const {
   const auto [known, fresh] = nodes_.try_emplace(device);
   Node& node = known->second;
@@ -171,6 +176,7 @@ const TunnelMap::Node& TunnelMap::node(DeviceId device) const {
     if (is_next) node.adjacent.push_back(own[i]);
   }
   node.links = static_cast<std::uint16_t>(own.size() - 1);
+  node.is_out_of_use = is_out_of_use(device);
   return node;
 }
 
@@ -188,11 +194,20 @@ TunnelMap::Walk TunnelMap::walk(DeviceId start, std::size_t furthest, std::span<
     links.push_back(at.links);
     walk.evidence.add(at.evidence);
     branches = branches || at.adjacent.size() > 2;
-    for (const DeviceId next : at.adjacent) {
-      if (!walk.is_cut_short() && !contains(gaps, Gap{here.device, next}) &&
-          !contains(gaps, Gap{next, here.device}) && seen.insert(next).second)
+    // The tunnel is still there where its devices are not.
+    Path onward = at.adjacent;
+    for (std::size_t i = 0; i < onward.size() && !walk.is_cut_short(); ++i) {
+      const DeviceId next = onward[i];
+      if (contains(gaps, Gap{here.device, next}) || contains(gaps, Gap{next, here.device}) ||
+          !seen.insert(next).second)
+        continue;
+      if (const Node& there = node(next); there.is_out_of_use) {
+        onward.insert(onward.end(), there.adjacent.begin(), there.adjacent.end());
+        branches = branches || there.adjacent.size() > 2;
+      } else {
         walk.stops.push_back(
             {next, static_cast<std::uint16_t>(here.distance + 1), static_cast<std::uint16_t>(place)});
+      }
     }
   }
   // A stub or a loop that is shorter than a link can be mistaken for a stretch of the tunnel.

@@ -65,7 +65,9 @@ class TunnelMap {
   [[nodiscard]] bool is_surveyed(DeviceId device) const { return !surveyed_links(device).empty(); }
   /// Whether the survey or the device itself has said where it is.
   [[nodiscard]] bool places(DeviceId device) const { return lists_.contains(device) || is_surveyed(device); }
-  /// The devices that lie at most so far from `start`.
+  /// One that is retired or parked may have been taken away, so it counts for no distance.
+  [[nodiscard]] bool is_out_of_use(DeviceId device) const;
+  /// The devices in use that lie at most so far from `start`.
   [[nodiscard]] Walk walk(DeviceId start, std::size_t furthest, std::span<const Gap> gaps = {}) const;
   /// All that a fall on so many adjacent devices might take together with this one. It allows for the doubt.
   [[nodiscard]] Walk fall_around(DeviceId device, std::size_t devices) const;
@@ -83,6 +85,7 @@ class TunnelMap {
   struct Node {
     Path adjacent;
     std::uint16_t links = 0;
+    bool is_out_of_use = false;
     Evidence evidence;  ///< Of it and its neighbours.
   };
 

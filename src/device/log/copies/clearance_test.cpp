@@ -55,6 +55,23 @@ TEST(Clear, IsNotSaidOfALoopThatWasBrokenBeforeAnySurvey) {
   EXPECT_EQ(mesh.get(0, issued.id).clear, true);
 }
 
+TEST(Clear, GoesByTheDevicesThatAreLeftOnceSomeAreRetired) {
+  LogMesh mesh(38, 1, {}, 5);
+  mesh.survey();
+  mesh.run(kClearWithin);
+  const StampResult earlier = mesh.await(mesh.stamp(0));
+  mesh.run(kClearWithin);
+  std::vector<DeviceId> gone;
+  for (DeviceId device = 2; device < 30; device += 3) mesh.stop(gone.emplace_back(device));
+  mesh.install(LogMesh::authority().revoke(*mesh.roster, gone));
+  const StampResult later = mesh.await(mesh.stamp(0));
+  mesh.run(kClearWithin);
+  for (const StampResult& issued : {earlier, later}) {
+    EXPECT_EQ(mesh.get(0, issued.id).clear, true);
+    EXPECT_GE(mesh.holders_of(issued).back(), 20 + gone.size());
+  }
+}
+
 TEST(Copies, OfAHolderThatSignedAndKeptNothingAreNotCountedAndAreMadeAgain) {
   for (const bool in_a_row : {false, true}) {
     LogMesh mesh(3);

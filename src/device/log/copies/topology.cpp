@@ -77,6 +77,7 @@ const Topology::Walk& Topology::known_fall_around(DeviceId device) const {
 
 Apart Topology::apart(DeviceId one, DeviceId other) const {
   if (!map_.places(one)) return Apart::unknown;
+  if (map_.is_out_of_use(other)) return Apart::no;
   const Walk& fall = known_fall_around(one);
   if (const Stop* stop = fall.find(other)) {
     // At the edge of a map that is half drawn, devices seem nearer than they are, and tunnels seem to branch.
