@@ -261,7 +261,8 @@ bool await_copies(client::Client& device, std::vector<client::Outcome>& outcomes
     };
     while (is_short() && host_now() < deadline) {
       try {
-        if (client::Outcome again = device.get(outcome.stamp.id, client::kPatience);
+        if (client::Outcome again =
+                device.get(outcome.stamp.id, std::max(client::kPatience, deadline - host_now()));
             again.fate == client::Fate::issued)
           outcome = std::move(again);
       } catch (const std::runtime_error&) {
