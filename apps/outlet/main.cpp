@@ -3,19 +3,25 @@
 #include <cstdio>
 #include <thread>
 
+#include "common/base/text.h"
 #include "host/os/child.h"
 #include "mirror/channel.h"
 #include "mirror/outlet.h"
 
 int main(int count, char** words) {
   using namespace meshtime;
-  if (count != 4) {
+  if (count < 4) {
     (void)std::fputs("meshtimed starts this program itself: put gateway.listen in its configuration\n",
                      stderr);
     return 2;
   }
-  serve_daemon([&] {
-    return std::thread(mirror::run_outlet, mirror::tcp_listener(Address::parse(words[2], 0)), words[1],
-                       words[3]);
-  });
+  mirror::Outlet outlet{.folder = words[1], .archive = words[3]};
+  if (const auto days = count > 4 ? parse_number<int>(words[4]) : std::nullopt)
+    outlet.retention = {std::chrono::days(*days), {words + 5, words + count}};
+  Briefings briefings;
+  const auto start = [&] {
+    return std::thread(mirror::run_outlet, mirror::tcp_listener(Address::parse(words[2], 0)), outlet,
+                       std::ref(briefings));
+  };
+  serve_daemon(start, briefings);
 }

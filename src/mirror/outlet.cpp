@@ -10,6 +10,7 @@
 #include "host/os/address_list.h"
 #include "host/os/host_clock.h"
 #include "host/provision/folder.h"
+#include "host/provision/known_rosters.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/remains.h"
 #include "inquiry/intake/retirement.h"
@@ -26,14 +27,53 @@ constexpr std::chrono::milliseconds kLookEvery{25};
 constexpr Nanos kLongestWait = 3 * kSecond;
 constexpr Nanos kNoteEvery = 60 * kSecond;
 
+/// Less than a caller's patience, and more than a daemon needs to catch up after its start.
+constexpr Nanos kWaitForRosters = 17 * kSecond;
+
+/// The rosters that the daemon knows. Safe from any thread.
+class Rosters {
+ public:
+  explicit Rosters(Briefings& briefings) : briefings_(briefings) {}
+
+  /// Throws std::runtime_error if it has yet to say.
+  KnownRosters now() {
+    for (const HostTime until = host_now() + kWaitForRosters; !briefings_.latest();) {
+      if (host_now() > until)
+        throw std::runtime_error("its daemon has yet to say which roster is the newest");
+      std::this_thread::sleep_for(kLookEvery);
+    }
+    const std::lock_guard lock(mutex_);
+    if (const auto bytes = briefings_.latest(); bytes != bytes_) {
+      known_ = KnownRosters::decode(*bytes);
+      bytes_ = bytes;
+    }
+    return known_.value();
+  }
+
+ private:
+  Briefings& briefings_;
+  std::mutex mutex_;
+  std::shared_ptr<const Bytes> bytes_;
+  std::optional<KnownRosters> known_;
+};
+
+/// A full disk may not have taken the update that ended its first key.
+DeviceFiles load_gateway(const fs::path& folder, const KnownRosters& known) {
+  DeviceFiles files = load_device(folder);
+  if (files.next_key && !known.admit(files.key.public_key, &RosterEntry::gateway) &&
+      known.admit(files.next_key->public_key, &RosterEntry::gateway))
+    files.key = *files.next_key;
+  return files;
+}
+
 /// One mirror's questions.
 class Session {
  public:
-  Session(const Descriptor& socket, fs::path folder, fs::path archive)
-      : folder_(std::move(folder)),
-        path_(std::move(archive)),
-        roster_mark_(archive::FileMark::of(folder_ / kRosterFile)),
-        device_(load_device(folder_)),
+  Session(const Descriptor& socket, const Outlet& outlet, Rosters& rosters)
+      : outlet_(outlet),
+        rosters_(rosters),
+        roster_mark_(archive::FileMark::of(outlet.folder / kRosterFile)),
+        device_(load_gateway(outlet.folder, rosters.now())),
         channel_(socket, device_.key, Channel::Role::answers) {}
 
   /// `admit` is called once the key is proven, and may throw to refuse. It ends only by throwing.
@@ -55,28 +95,29 @@ class Session {
 
  private:
   void require_collector() {
-    const auto mark = archive::FileMark::of(folder_ / kRosterFile);
-    if (std::exchange(roster_mark_, mark) != mark) device_.roster = roster_or_its_copy(folder_);
-    // The device's own disk may be failing.
-    if (archive_ && archive_->roster()->version() > device_.roster->version())
-      device_.roster = archive_->roster();
-    const Roster& roster = *device_.roster;
-    if (!collector_) collector_ = roster.holder(channel_.peer());
-    if (!collector_ || !roster.entry(*collector_).value_or(RosterEntry{}).collector ||
-        !is_live(roster, *collector_, channel_.peer()))
+    // A daemon that is paused has yet to read what has been installed.
+    const auto mark = archive::FileMark::of(outlet_.folder / kRosterFile);
+    if (std::exchange(roster_mark_, mark) != mark) device_.roster = roster_or_its_copy(outlet_.folder);
+    KnownRosters known = rosters_.now();
+    known.learn(device_.roster);
+    if (archive_) known.learn(archive_->roster());
+    if (known.all() == admitted_by_) return;
+    if (!known.admit(channel_.peer(), &RosterEntry::collector))
       throw std::runtime_error("the key is no collector's in its roster");
+    admitted_by_ = known.all();
+    roster_ = known.newest();
   }
 
   /// Its failure, as on a full disk, must not stop the news.
   Haul relieve(const Ask& ask) try {
-    return relief_.answer(*archive_, *device_.roster, channel_.peer(), ask);
+    return relief_.answer(*archive_, *roster_, outlet_.retention, channel_.peer(), ask);
   } catch (const std::runtime_error& error) {
     relief_ = {};
     return {.at_end = true, .problem = std::string("cannot be relieved: ") + error.what()};
   }
 
   Haul answer(const Ask& ask) {
-    if (!archive_) archive_ = std::make_unique<inquiry::Archive>(path_, device_.roster);
+    if (!archive_) archive_ = std::make_unique<inquiry::Archive>(outlet_.archive, device_.roster);
     archive_->refresh();
     for (const HostTime until = host_now() + kLongestWait;
          ask.waits && archive_->snapshot()->cursor() == ask.after && host_now() < until; archive_->refresh())
@@ -94,25 +135,26 @@ class Session {
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
     if (ask.roster_version > 0 && !ask.relieves && haul.at_end && haul.problem.empty() &&
         host_now() >= note_at_ && std::exchange(noted_, haul.cursor.count) != haul.cursor.count) {
-      note_mirror(*archive_, *device_.roster, {channel_.peer(), ask.place}, haul.cursor.count);
+      note_mirror(*archive_, *roster_, {channel_.peer(), ask.place}, haul.cursor.count);
       note_at_ = host_now() + kNoteEvery;
     }
     // Even a shorter one, as only the mirror can tell whether that is of another history.
-    if (const Roster& roster = *device_.roster;
+    if (const Roster& roster = *roster_;
         roster.head() != ask.roster_head &&
         (ask.roster_version == 0 || std::exchange(sent_head_, roster.head()) != roster.head()))
       haul.roster = roster_bytes(roster);
-    if (std::string list = read_address_list(folder_); !ask.relieves && list != addresses_)
+    if (std::string list = read_address_list(outlet_.folder); !ask.relieves && list != addresses_)
       haul.addresses = addresses_ = std::move(list);
     return haul;
   }
 
-  fs::path folder_;
-  fs::path path_;
+  const Outlet& outlet_;
+  Rosters& rosters_;
   archive::FileMark roster_mark_;
   DeviceFiles device_;
   Channel channel_;
-  std::optional<DeviceId> collector_;
+  std::vector<RosterPtr> admitted_by_;
+  RosterPtr roster_;  ///< The newest of those.
   std::unique_ptr<inquiry::Archive> archive_;
   RangeSet retired_;  ///< As last told.
   Digest sent_head_{};
@@ -147,11 +189,12 @@ void make_room(std::list<Caller>& callers) {
 
 }  // namespace
 
-void run_outlet(const Descriptor& listener, const fs::path& folder, const fs::path& archive) {
+void run_outlet(const Descriptor& listener, const Outlet& outlet, Briefings& briefings) {
+  Rosters rosters(briefings);
   std::atomic<std::size_t> mirrors = 0;
   const auto serve = [&](Caller& caller) {
     try {
-      Session(caller.socket, folder, archive).serve([&] {
+      Session(caller.socket, outlet, rosters).serve([&] {
         caller.state = Caller::admitted;
         if (++mirrors > kMostMirrors)
           throw std::runtime_error(fmt::format("it serves {} mirrors already", kMostMirrors));

@@ -3,7 +3,8 @@
 
 #include <filesystem>
 
-#include "host/os/descriptor.h"
+#include "host/os/briefing.h"
+#include "inquiry/intake/retention.h"
 
 namespace meshtime::mirror {
 
@@ -11,8 +12,13 @@ inline constexpr std::size_t kMostMirrors = 16;
 /// Past this many callers that have proved no key, the oldest of the host with the most is cut off.
 inline constexpr std::size_t kMostStrangers = 32;
 
-/// `folder` is the device's.
-[[noreturn]] void run_outlet(const Descriptor& listener, const std::filesystem::path& folder,
-                             const std::filesystem::path& archive);
+struct Outlet {
+  std::filesystem::path folder;  ///< The device's.
+  std::filesystem::path archive;
+  std::optional<inquiry::Retention> retention;
+};
+
+/// Each briefing has the daemon's `KnownRosters`. Nobody is served before the first.
+[[noreturn]] void run_outlet(const Descriptor& listener, const Outlet& outlet, Briefings& briefings);
 
 }  // namespace meshtime::mirror

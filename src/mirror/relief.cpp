@@ -66,9 +66,9 @@ std::optional<Haul> Relief::next_places(const inquiry::Archive& archive) {
   return std::nullopt;
 }
 
-Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key,
+Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster,
+                    const std::optional<inquiry::Retention>& retention, const PublicKey& key,
                     const Ask& ask) {
-  const auto retention = inquiry::retention_of(archive);
   if (!retention) return {.at_end = true, .problem = "keeps all its records, as it has no gateway.keep_days"};
   if (!ask.proves || !ask.keeper)
     return {.at_end = true, .problem = "keeps all its records until this mirror is upgraded"};

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "host/os/host_clock.h"
-#include "inquiry/archive.h"
+#include "inquiry/intake/retention.h"
 #include "mirror/messages.h"
 #include "mirror/seniority.h"
 
@@ -13,7 +13,8 @@ namespace meshtime::mirror {
 class Relief {
  public:
   /// `key` is the mirror's, which is a collector's in the roster.
-  Haul answer(const inquiry::Archive& archive, const Roster& roster, const PublicKey& key, const Ask& ask);
+  Haul answer(const inquiry::Archive& archive, const Roster& roster,
+              const std::optional<inquiry::Retention>& retention, const PublicKey& key, const Ask& ask);
 
  private:
   Haul next_part();

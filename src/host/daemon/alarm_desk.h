@@ -20,6 +20,8 @@ class AlarmDesk {
   /// Call before the device's batches and messages for the cable are taken.
   void run();
   ipc::Alarms list();
+  /// Null unless the device has been a gateway.
+  [[nodiscard]] const RosterCourier* courier() const { return courier_ ? &*courier_ : nullptr; }
 
  private:
   [[nodiscard]] bool is_gateway() const;

@@ -21,13 +21,13 @@ constexpr Nanos kLongPause = 15 * kSecond;
 }  // namespace
 
 FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
-                     ipc::Report& status, DiskThread& disk)
+                     ipc::Report& status, DiskThread& disk, const KnownRosters& rosters)
     : device_(device),
       platform_(platform),
       status_(status),
       clients_(loop, folder, std::bind_front(&Platform::reading_since, &platform),
                std::bind_front(&FrontDesk::take, this)),
-      logs_(clients_, device, status.device, disk),
+      logs_(clients_, device, status.device, disk, rosters),
       alarms_(folder, device, platform, disk) {
   const auto counter = platform.host_counter();
   const std::uint64_t clock = counter ? unbroken_name(host_id(), *counter) : 0;

@@ -18,7 +18,7 @@ class FrontDesk {
  public:
   /// `status` is the daemon's running account of itself, all but the timekeeper's part.
   FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
-            ipc::Report& status, DiskThread& disk);
+            ipc::Report& status, DiskThread& disk, const KnownRosters& rosters);
 
   /// All that `status` shows. Logs any neighbour that has gone silent since the last call.
   ipc::Report report();
@@ -30,6 +30,7 @@ class FrontDesk {
   void list_newcomers();
   /// See `AlarmDesk::run`.
   void post_alarms() { alarms_.run(); }
+  [[nodiscard]] const RosterCourier* courier() const { return alarms_.courier(); }
   void check_hearsay() { spot_checks_.run(device_, platform_.now()); }
   /// Call on each of the device's timers.
   void keep_reading(Counter now);

@@ -23,8 +23,14 @@ bool within_logs(const KeyRange& range) {
 
 }  // namespace
 
-LogDesk::LogDesk(ClientServer& clients, Device& device, DeviceId self, DiskThread& disk)
-    : clients_(clients), device_(device), self_(self), disk_(disk), secret_{random_word(), random_word()} {}
+LogDesk::LogDesk(ClientServer& clients, Device& device, DeviceId self, DiskThread& disk,
+                 const KnownRosters& rosters)
+    : clients_(clients),
+      device_(device),
+      self_(self),
+      disk_(disk),
+      rosters_(rosters),
+      secret_{random_word(), random_word()} {}
 
 ipc::Challenge LogDesk::challenge(std::uint64_t client) const {
   Writer seed;
@@ -37,10 +43,14 @@ void LogDesk::handle(const ReplyTo& to, const ipc::AskChallenge& /*request*/, Co
   clients_.reply(to, challenge(to.client));
 }
 
+bool LogDesk::is_barred(DeviceId collector) const {
+  return !rosters_.barred(collector, &RosterEntry::collector).empty();
+}
+
 std::string LogDesk::objection(const ReplyTo& to, const ipc::ReadLogs& request) const {
   const Roster& roster = *device_.roster();
   const auto entry = roster.entry(request.collector);
-  if (!entry || !entry->collector ||
+  if (!entry || !entry->collector || is_barred(request.collector) ||
       !roster.verify(request.collector, signed_bytes(challenge(to.client)), request.proof))
     return "only a collector in good standing in this device's roster may read its logs";
   if (!within_logs(request.range)) return "those rows are not part of any log";
@@ -59,6 +69,8 @@ void LogDesk::handle(const ReplyTo& to, const ipc::ReadLogs& request, Counter /*
 void LogDesk::handle(const ReplyTo& to, const ipc::FreeLogs& request, Counter now) {
   const auto acknowledgement = decode_acknowledgement(request.acknowledgement);
   if (!acknowledgement) return clients_.reply(to, ipc::Refusal{"the acknowledgement is malformed"});
+  if (is_barred(acknowledgement->collector))
+    return clients_.reply(to, ipc::Refusal{"a later roster has ended that collector's key"});
   const auto [taken, problem] = device_.acknowledge(*acknowledgement, now);
   if (problem) return clients_.reply(to, ipc::Refusal{problem.why()});
   clients_.reply(to, ipc::Freeing{.busy = !taken});

@@ -6,12 +6,14 @@
 #include "device/node/device.h"
 #include "host/daemon/client_server.h"
 #include "host/daemon/disk_thread.h"
+#include "host/provision/known_rosters.h"
 
 namespace meshtime {
 
 class LogDesk {
  public:
-  LogDesk(ClientServer& clients, Device& device, DeviceId self, DiskThread& disk);
+  LogDesk(ClientServer& clients, Device& device, DeviceId self, DiskThread& disk,
+          const KnownRosters& rosters);
 
   void handle(const ReplyTo& to, const ipc::AskChallenge& request, Counter now);
   void handle(const ReplyTo& to, const ipc::ReadLogs& request, Counter now);
@@ -24,6 +26,8 @@ class LogDesk {
   static constexpr std::uint64_t kDiskToken = std::uint64_t{1} << 62U;
 
   [[nodiscard]] ipc::Challenge challenge(std::uint64_t client) const;
+  /// Whether a roster that the device does not go by has ended a key that it takes for that collector's.
+  [[nodiscard]] bool is_barred(DeviceId collector) const;
   /// Why the read may not be served; empty if it may.
   [[nodiscard]] std::string objection(const ReplyTo& to, const ipc::ReadLogs& request) const;
 
@@ -31,6 +35,7 @@ class LogDesk {
   Device& device_;
   DeviceId self_;
   DiskThread& disk_;
+  const KnownRosters& rosters_;
   std::array<std::uint64_t, 2> secret_;
   std::map<std::uint64_t, ReplyTo> reading_;
   std::uint64_t last_token_ = kDiskToken;

@@ -9,6 +9,7 @@
 #include "device/node/device.h"
 #include "host/ipc/protocol.h"
 #include "host/os/host_clock.h"
+#include "host/provision/known_rosters.h"
 
 namespace meshtime {
 
@@ -46,6 +47,10 @@ class Port : public RadioPort {
   virtual void transmit() = 0;
 
   [[nodiscard]] virtual const Roster& roster() const = 0;
+  /// That one, and any that came by cable.
+  [[nodiscard]] virtual const KnownRosters& known_rosters() const = 0;
+  /// See `RosterNews::has_caught_up`.
+  [[nodiscard]] virtual bool has_caught_up() const = 0;
   /// The answer that a client would be given for this reading.
   [[nodiscard]] virtual Answer answer(Counter at) const = 0;
   /// For a platform that has a cable, or serves what the device knows.

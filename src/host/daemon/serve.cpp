@@ -13,6 +13,7 @@
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/front_desk.h"
 #include "host/daemon/record_warnings.h"
+#include "host/daemon/roster_news.h"
 #include "host/daemon/roster_saver.h"
 #include "host/ipc/page.h"
 #include "host/os/entropy.h"
@@ -47,7 +48,8 @@ class Daemon final : public Port {
               [this](std::vector<DiskResult> results) {
                 from_disk_.post([this, done = std::move(results)]() mutable { on_disk(done); });
               }),
-        desk_(loop_, folder, device_, platform, status_, disk_),
+        roster_news_(folder, device_, disk_),
+        desk_(loop_, folder, device_, platform, status_, disk_, roster_news_.known()),
         roster_saver_(folder, loop_, disk_, device_, platform) {
     watch(from_disk_.fd(), [this] { from_disk_.run(); });
     disk_.submit({{.token = kOwnerToken, .reads = {keys_under(table_key(Table::owner), 1)}}}, false);
@@ -67,6 +69,7 @@ class Daemon final : public Port {
     }
     stopping_ = true;
     roster_saver_.finish();
+    roster_news_.finish();
     write_everything(platform_.now());
     settle();
   }
@@ -106,6 +109,8 @@ class Daemon final : public Port {
   }
   void unwatch(int fd) override { watches_.erase(fd); }
   [[nodiscard]] const Roster& roster() const override { return *device_.roster(); }
+  [[nodiscard]] const KnownRosters& known_rosters() const override { return roster_news_.known(); }
+  [[nodiscard]] bool has_caught_up() const override { return roster_news_.has_caught_up(); }
   [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }
   Device& device() override { return device_; }
   ipc::Report report() override { return desk_.report(); }
@@ -274,6 +279,7 @@ class Daemon final : public Port {
   void settle() {
     desk_.resume();
     desk_.post_alarms();
+    roster_news_.gather(desk_.courier());
     DeviceOutput& output = device_.output();
     if (const auto boot = std::exchange(output.restarted, std::nullopt)) {
       spdlog::warn("era {} begins: restarted as boot {}", device_.roster()->era().number, to_hex(*boot));
@@ -334,6 +340,7 @@ class Daemon final : public Port {
   DiskThread disk_;
   std::set<std::uint64_t> writes_out_;
   std::optional<Counter> last_reading_;  ///< Once it is stopping.
+  RosterNews roster_news_;
   FrontDesk desk_;
   RosterSaver roster_saver_;
   RecordWatch record_watch_;

@@ -8,6 +8,9 @@
 
 #include <csignal>
 #include <filesystem>
+#include <thread>
+
+#include "host/os/briefing.h"
 
 namespace meshtime {
 
@@ -27,8 +30,10 @@ void ChildService::spawn() {
   const Descriptor theirs(ends[1]);
   Words words = words_;
   words[0] = std::filesystem::read_symlink("/proc/self/exe").replace_filename(words[0]);
-  const std::array<char*, 5> arguments{words[0].data(), words[1].data(), words[2].data(), words[3].data(),
-                                       nullptr};
+  std::vector<char*> arguments;
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  briefed_ = 0;
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, theirs.get(), STDIN_FILENO);
@@ -43,10 +48,31 @@ void ChildService::spawn() {
 void ChildService::stop() {
   if (child_ == 0) return;
   kill(child_, SIGKILL);
-  waitpid(std::exchange(child_, 0), nullptr, 0);
+  // One that hangs on its disk outlives even that, and the device must go on without it.
+  const pid_t child = std::exchange(child_, 0);
+  for (const HostTime until = host_now() + kSecond;
+       waitpid(child, nullptr, WNOHANG) == 0 && host_now() < until;)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+bool ChildService::owes_briefing() const {
+  return told_ == Told::rosters && child_ != 0 && briefed_ != port_->known_rosters().edition() &&
+         port_->has_caught_up();
+}
+
+HostTime ChildService::next_wake() const { return owes_briefing() ? HostTime{} : retry_at_; }
+
+void ChildService::brief() {
+  const KnownRosters& known = port_->known_rosters();
+  briefed_ = known.edition();
+  if (send_briefing(line_, known.encode())) return;
+  // It must not go on by an older roster.
+  port_->unwatch(line_.get());
+  fail(words_[0] + " cannot be told of the roster, and will be started again");
 }
 
 void ChildService::on_wake() {
+  if (child_ != 0) return brief();
   retry_at_ = HostTime::never();
   try {
     spawn();

@@ -3,7 +3,7 @@
 
 #include <sys/types.h>
 
-#include <array>
+#include <vector>
 
 #include "host/linux/service.h"
 #include "host/os/descriptor.h"
@@ -13,9 +13,12 @@ namespace meshtime {
 class ChildService final : public Service {
  public:
   /// The program's name, and its arguments.
-  using Words = std::array<std::string, 4>;
+  using Words = std::vector<std::string>;
+  /// Whether it is told of `Port::known_rosters`, as a briefing.
+  enum class Told : std::uint8_t { nothing, rosters };
 
-  ChildService(std::string purpose, Words words) : words_(std::move(words)), trouble_(std::move(purpose)) {}
+  ChildService(std::string purpose, Words words, Told told = Told::nothing)
+      : words_(std::move(words)), told_(told), trouble_(std::move(purpose)) {}
   ~ChildService() override { stop(); }
   ChildService(const ChildService&) = delete;
   ChildService& operator=(const ChildService&) = delete;
@@ -29,17 +32,21 @@ class ChildService final : public Service {
   void close(Port& port) override {
     if (child_ != 0) port.unwatch(line_.get());
   }
-  [[nodiscard]] HostTime next_wake() const override { return retry_at_; }
+  [[nodiscard]] HostTime next_wake() const override;
   void on_wake() override;
   void report(ipc::Report& report) const override { trouble_.report(report); }
 
  private:
+  [[nodiscard]] bool owes_briefing() const;
+  void brief();
   void spawn();
   void hear_child();
   void fail(std::string_view why);
   void stop();
 
   Words words_;
+  Told told_;
+  std::uint64_t briefed_ = 0;  ///< The edition that it has been sent.
   pid_t child_ = 0;
   Descriptor line_;  ///< The child ends when this closes, however the daemon dies.
   Port* port_ = nullptr;

@@ -21,7 +21,7 @@ void GatewayService::start(Port& port) {
 }
 
 bool GatewayService::is_behind() const {
-  return port_->device().roster()->version() != roster_version_ || port_->device().number() != number_;
+  return port_->known_rosters().edition() != edition_ || port_->device().number() != number_;
 }
 
 HostTime GatewayService::next_wake() const {
@@ -44,7 +44,7 @@ void GatewayService::on_wake() {
 
 void GatewayService::follow_roster() {
   const Roster& roster = *port_->device().roster();
-  roster_version_ = roster.version();
+  edition_ = port_->known_rosters().edition();
   retry_at_ = HostTime::never();
   // The cable speaks for one number, and a merge may have given it another.
   if (std::exchange(number_, port_->device().number()) != port_->device().number() && cable_) {
@@ -63,6 +63,7 @@ void GatewayService::follow_roster() {
     writer_ =
         std::make_unique<ArchiveWriter>(config_.archive, config_.note, *port_, platform_, nullptr, keep);
   }
+  bar_ended_gateways();
   look_at_ = host_now() + kRetryPeriod;
   const auto keep_trying = [this](Trouble& trouble, void (GatewayService::*step)()) {
     try {
@@ -77,6 +78,14 @@ void GatewayService::follow_roster() {
   };
   if (config_.listen && !cable_) keep_trying(trouble_, &GatewayService::open_cable);
   if (config_.collector_key) keep_trying(collector_trouble_, &GatewayService::renew_collector);
+}
+
+void GatewayService::bar_ended_gateways() {
+  const KnownRosters& known = port_->known_rosters();
+  std::vector<PublicKey> keys;
+  for (DeviceId device = 0; !known.is_only_held() && device < port_->roster().size(); ++device)
+    std::ranges::copy(known.barred(device, &RosterEntry::gateway), std::back_inserter(keys));
+  port_->device().bar_gateways(keys, platform_.now());
 }
 
 void GatewayService::open_cable() {
@@ -94,7 +103,10 @@ void GatewayService::open_cable() {
 
 void GatewayService::renew_collector() {
   const auto [device, key] = read_collector_key(config_.collector_key.value(), port_->roster());
-  port_->device().set_collector(device, key, platform_.now());
+  const bool has_ended = !port_->known_rosters().admit(key.public_key, &RosterEntry::collector);
+  // No roster has the empty key, so the gateway then speaks only for itself.
+  port_->device().set_collector(device, has_ended ? KeyPair{} : key, platform_.now());
+  if (has_ended) throw BadInput("a later roster has ended it");
 }
 
 void GatewayService::report(ipc::Report& report) const {

@@ -27,6 +27,7 @@ class GatewayService final : public Service {
  private:
   [[nodiscard]] bool is_behind() const;
   void follow_roster();
+  void bar_ended_gateways();
   // These throw std::runtime_error.
   void open_cable();
   void renew_collector();
@@ -36,7 +37,7 @@ class GatewayService final : public Service {
   Port* port_ = nullptr;
   std::optional<Cable> cable_;
   HostTime retry_at_ = HostTime::never();
-  std::uint32_t roster_version_ = 0;  ///< The last that it has looked at.
+  std::uint64_t edition_ = 0;  ///< Of the rosters that it last looked at.
   DeviceId number_ = 0;
   HostTime look_at_ = HostTime::never();
   std::unique_ptr<ArchiveWriter> writer_;

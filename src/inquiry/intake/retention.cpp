@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <fstream>
-#include <sstream>
 
 #include "archive/reserve.h"
 #include "common/base/text.h"
@@ -49,24 +48,13 @@ std::map<std::string, Moment> read_word(const fs::path& archive, Word word, std:
 
 void set_retention(const Archive& archive, const std::optional<Retention>& retention) {
   const fs::path file = archive.store().folder() / kRetentionFile;
-  try {
-    if (retention_of(archive) == retention) return;
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): then it is written again.
-  }
   if (!retention) return void(fs::remove(file));
   std::string text = fmt::format("{}\n", retention->age.count());
   for (const std::string& name : retention->relievers) text += to_hex(bytes_of(name)) + '\n';
-  archive::publish_with_reserve(file.parent_path(), file, bytes_of(text));
-}
-
-std::optional<Retention> retention_of(const Archive& archive) {
-  std::istringstream file(archive::text_in(archive.store().folder() / kRetentionFile));
-  int days = 0;
-  if (!(file >> days)) return std::nullopt;
-  Retention retention{std::chrono::days(days)};
-  for (std::string name; file >> name;)
-    retention.relievers.emplace_back(as_text(from_hex(name).value_or(Bytes())));
-  return retention;
+  try {
+    if (archive::text_in(file) != text) publish_file(file, bytes_of(text), Publish::replace);
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the next upkeep tries again.
+  }
 }
 
 void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment) {

@@ -12,8 +12,8 @@ struct Retention {
 
   friend bool operator==(const Retention&, const Retention&) = default;
 };
+/// Shows the setting to whoever has only the archive. Nothing is decided by it.
 void set_retention(const Archive& archive, const std::optional<Retention>& retention);
-std::optional<Retention> retention_of(const Archive& archive);
 
 /// Another archive has read a segment back from its own disk.
 enum class Word : std::uint8_t {

@@ -32,6 +32,7 @@ void CablePeers::send(DeviceId to, Topic topic, ByteView body) {
   const bool is_settled = context_.now < peer.in_touch_until || (peer.is_guest && peer.guest_key);
   const std::vector<PublicKey> keys = is_settled ? std::vector<PublicKey>() : context_.live_keys(to);
   if (!keys.empty()) peer.key = keys[static_cast<std::size_t>(context_.now.ns / kPeriod) % keys.size()];
+  if (contains(barred, peer.key)) return;
   Writer out;
   out.byte(kCableVersion);
   out.varint(context_.self());
@@ -121,7 +122,7 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   const std::size_t its_issuers = in.varint(kMaxDevices);
   const std::size_t issuers_told = in.varint(kMaxDevices);
   const auto topic = static_cast<Topic>(in.byte());
-  if (!key || !in.ok()) return std::nullopt;
+  if (!key || !in.ok() || contains(barred, *key)) return std::nullopt;
   const bool fresh = echoed_boot == context_.boot() && context_.now - echoed <= kFreshFor;
   if (fresh || context_.now >= peer.in_touch_until) {
     peer.seconds = boot == peer.boot ? std::max(peer.seconds, seconds) : seconds;

@@ -78,6 +78,9 @@ class CablePeers {
   /// Changes whenever this gateway's `edition` does, or that of any other.
   [[nodiscard]] std::uint16_t joint_edition() const;
 
+  /// Keys that a later roster has ended. They are neither heard nor sent anything.
+  std::vector<PublicKey> barred;
+
   // What this gateway tells them of itself.
   bool archiving = false;
   /// Changes whenever its archive may have lost something, as it may have while the gateway was off, and
