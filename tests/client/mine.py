@@ -31,6 +31,7 @@ PROGRESS = re.compile(r"^(\d+ records verified|\d+ devices, \d+ notes|\d+ of \d+
 os.environ["MESHTIME_LEAP_LIST"] = str(Path(__file__).with_name("leap-seconds.list"))
 # Small disks are made in memory, and so is /tmp on some hosts.
 os.environ["MESHTIME_TRIAL"] = "1"
+CONFIRMED: set[Path] = set()
 
 
 def run(*words: object, stdin: str = "",
@@ -54,6 +55,14 @@ def text(*words: object, code: int = 0, stdin: str = "") -> str:
 
 def ask(*words: object, code: int = 0, stdin: str = "") -> Any:
     return json.loads(text(*words, "--json", code=code, stdin=stdin))
+
+
+def confirmed(folder: Path, program: Path = BUILD / "bin/meshtime") -> Path:
+    """Confirms an archive or a shelf, which need not exist yet, as its operator does once."""
+    if folder not in CONFIRMED:
+        must(program, "segments", "confirm", folder)
+        CONFIRMED.add(folder)
+    return folder
 
 
 def status(device: Path, command: str = "status") -> Any:
