@@ -133,7 +133,8 @@ Span Client::span_of(clockid_t clock, Nanos timestamp, Nanos error) {
           "it");
     }
   }
-  return timestamps_.place(clock, timestamp, error, {snapshot.outlook.boot, snapshot.counter.origin});
+  return timestamps_.place(clock, timestamp, error,
+                           {snapshot.outlook.boot, snapshot.counter.origin, snapshot.counter.slept});
 }
 
 Deadline Client::deadline(MeshTime target, const Dial& dial) {

@@ -78,26 +78,52 @@ SampleClock::Tie SampleClock::carry(const Tie& tie, std::int64_t sample) const {
           carried(tie.answer, passed)};
 }
 
+bool SampleClock::fit(Tie tie, const Tie& other) const {
+  const double apart_ns = static_cast<double>(tie.sample - other.sample) * period_ns_;
+  return std::abs(apart_ns) <= kFurthestNs && tie.narrow(carry(other, tie.sample));
+}
+
+void SampleClock::refuse_unless_it_follows(const Tie& tie) {
+  const Tie& last = ties_.back();
+  const bool is_later = tie.sample > last.sample;
+  const bool fits = fit(tie, last);
+  if (!fits) {
+    doubt_ = {.only = doubt_ ? std::nullopt : std::optional(tie),
+              .is_recount = !is_later || (doubt_ && doubt_->is_recount)};
+  }
+  if (!is_later)
+    throw BadInput("ties must come in order, and the last was at sample " + std::to_string(last.sample));
+  if (!fits) {
+    throw BadInput("the tie at sample " + std::to_string(tie.sample) +
+                   " contradicts the clock's rating, given those up to sample " +
+                   std::to_string(last.sample) +
+                   ": samples were lost, or the rate or a timestamp is further out than stated");
+  }
+}
+
 void SampleClock::tie(std::int64_t sample, const Span& span, const Answer& answer) {
   check_number(sample);
   Tie tie{sample, span, answer};
   if (!ties_.empty()) {
-    const Tie& last = ties_.back();
-    if (sample <= last.sample)
-      throw BadInput("ties must come in order, and the last was at sample " + std::to_string(last.sample));
-    contradicted_ = !tie.narrow(carry(last, sample));
-    if (contradicted_) {
-      throw BadInput("the tie at sample " + std::to_string(sample) +
-                     " contradicts the clock's rating, given those up to sample " +
-                     std::to_string(last.sample) +
-                     ": samples were lost, or the rate or a timestamp is further out than stated");
+    refuse_unless_it_follows(tie);
+    // The tolerance grows with distance, so in the end a tie fits whatever was lost. Lost samples never come
+    // back, though, so one that also contradicts the refused tie shows that none were.
+    const bool is_refuted = doubt_ && doubt_->only && !fit(tie, *doubt_->only);
+    const bool goes_on = !doubt_ || is_refuted;
+    tie.stretch = ties_.back().stretch + (goes_on ? 0 : 1);
+    if (goes_on) {
+      tie.narrow(carry(ties_.back(), sample));
+    } else if (doubt_->is_recount) {
+      ties_.clear();
+      guides_.clear();
     }
+    doubt_.reset();
   }
   make_room(ties_);
   ties_.push_back(tie);
   for (std::size_t i = ties_.size() - 1; i-- > 0;) {
     Tie narrowed = ties_[i];
-    if (!narrowed.narrow(carry(ties_[i + 1], narrowed.sample))) break;
+    if (narrowed.stretch != tie.stretch || !narrowed.narrow(carry(ties_[i + 1], narrowed.sample))) break;
     if (narrowed.answer == ties_[i].answer && narrowed.span.readings == ties_[i].span.readings) break;
     ties_[i] = narrowed;
   }
@@ -139,10 +165,13 @@ SampleClock::Tie SampleClock::at(std::int64_t sample) const {
   check_number(sample);
   if (ties_.empty()) throw std::runtime_error("no sample has been tied yet");
   const auto after = std::ranges::lower_bound(ties_, sample, {}, &Tie::sample);
-  if (after == ties_.end() && contradicted_)
-    throw std::runtime_error("the clock has contradicted its rating since its last good tie");
+  if (doubt_ && (after == ties_.end() || doubt_->is_recount))
+    throw std::runtime_error("the clock has contradicted its rating or its count since its last good tie");
   if (after == ties_.end()) return carry(ties_.back(), sample);
-  if (after == ties_.begin() || after->sample == sample) return carry(*after, sample);
+  if (after->sample == sample) return carry(*after, sample);
+  if (after->stretch != (after == ties_.begin() ? 0 : after[-1].stretch))
+    throw std::runtime_error("the clock contradicted its rating there, so samples may have been lost");
+  if (after == ties_.begin()) return carry(*after, sample);
   Tie found = carry(after[-1], sample);
   Tie other = carry(*after, sample);
   if (after->sample - sample < sample - after[-1].sample) std::swap(found, other);

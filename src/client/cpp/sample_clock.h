@@ -19,7 +19,8 @@ class SampleClock {
   SampleClock(double rate_hz, double ppm);
 
   /// `answer` holds for all of `span`. Throws BadInput unless it is later than the last and fits the rating.
-  /// After one that does not fit, samples past the last tie have no answer until another does.
+  /// After one that does not fit, samples past the last tie have no answer until another does. Those between
+  /// the two never have one, unless the next tie shows that the refused one alone was wrong.
   void tie(std::int64_t sample, const Span& span, const Answer& answer);
   /// These throw std::runtime_error if nothing is known of it. The answer has no counter.
   [[nodiscard]] Answer answer(std::int64_t sample) const;
@@ -30,6 +31,7 @@ class SampleClock {
     std::int64_t sample = 0;
     Span span;
     Answer answer;
+    std::uint64_t stretch = 0;  ///< Samples may have been lost between two, so nothing is carried across.
 
     /// Keeps what both allow, of the same sample. False if they contradict each other.
     bool narrow(const Tie& other);
@@ -40,10 +42,17 @@ class SampleClock {
     MeshTime time;
     Nanos doubt = 0;
   };
+  /// The ties that have not fitted since the last that did.
+  struct Doubt {
+    std::optional<Tie> only;  ///< Unless there were several.
+    bool is_recount = false;  ///< The count may have begun again, so that a number stands for two samples.
+  };
 
   /// Bounds on the true time from one sample to another.
   [[nodiscard]] Interval<Nanos> elapsed(std::int64_t from, std::int64_t to) const;
   [[nodiscard]] Tie carry(const Tie& tie, std::int64_t sample) const;
+  [[nodiscard]] bool fit(Tie tie, const Tie& other) const;
+  void refuse_unless_it_follows(const Tie& tie);
   [[nodiscard]] Tie at(std::int64_t sample) const;
   void guide_by(std::int64_t sample, const Answer& answer);
   [[nodiscard]] MeshTime guess(std::int64_t sample) const;
@@ -53,7 +62,7 @@ class SampleClock {
   std::vector<Tie> ties_;
   std::vector<Guide> guides_;
   EraId era_;  ///< Of the guides.
-  bool contradicted_ = false;
+  std::optional<Doubt> doubt_;
 };
 
 }  // namespace meshtime::client

@@ -119,6 +119,65 @@ TEST(SampleClock, ASlowDriftOutsideTheRatingIsFoundAndNothingIsSaidBeyondIt) {
   EXPECT_TRUE(clock.answer(sample + 20).interval);
 }
 
+/// Whether it was taken.
+bool try_tie(SampleClock& clock, std::int64_t sample, Nanos at) try {
+  clock.tie(sample, span_at(at, 5000), answer_at(at, at, 60'000, 60'000));
+  return true;
+} catch (const BadInput&) {
+  return false;
+}
+
+std::optional<Interval<MeshTime>> interval_of(const SampleClock& clock, std::int64_t sample) try {
+  return clock.answer(sample).interval;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+TEST(SampleClock, LostSamplesAreNotForgottenWhenALaterTieFits) {
+  for (unsigned seed = 1; seed <= 100; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw = [&](std::uint64_t below) { return static_cast<std::int64_t>(random() % below); };
+    const std::int64_t lost_at = 1 + draw(5000);
+    const Nanos lost = (1 + draw(4)) * kMillisecond * (seed % 4 == 0 ? -1 : 1);
+    const auto truth = [&](std::int64_t sample) {
+      return sample * kMillisecond + (sample >= lost_at ? lost : 0);
+    };
+    SampleClock clock(1000, 100);
+    // So far apart that the first tie after the loss is refused, and at times the very next one fits.
+    for (std::int64_t sample = 0; sample < 90'000; sample += 1 + draw(seed % 2 == 0 ? 100 : 8000))
+      try_tie(clock, sample, truth(sample));
+    for (std::int64_t sample = 0; sample < 90'000; sample += 37) {
+      const auto found = interval_of(clock, sample);
+      ASSERT_TRUE(!found || found->contains({kEpoch + truth(sample)})) << seed << " " << sample;
+    }
+    EXPECT_TRUE(interval_of(clock, 0) && interval_of(clock, 90'000)) << seed;
+  }
+}
+
+TEST(SampleClock, OneBadTimestampCostsNoSample) {
+  for (const std::int64_t named : {std::int64_t{1100}, std::int64_t{3}, std::int64_t{1} << 50U}) {
+    SampleClock clock(1000, 50);
+    ASSERT_TRUE(try_tie(clock, 1000, 1000 * kMillisecond));
+    ASSERT_FALSE(try_tie(clock, named, 1105 * kMillisecond));
+    EXPECT_FALSE(interval_of(clock, 1050));
+    ASSERT_TRUE(try_tie(clock, 1200, 1200 * kMillisecond));
+    EXPECT_TRUE(interval_of(clock, 900) && interval_of(clock, 1100));
+  }
+}
+
+TEST(SampleClock, AfterAResetNoNumberOfEitherCountHasAnAnswer) {
+  SampleClock clock(1000, 50);
+  ASSERT_TRUE(try_tie(clock, 1000, kSecond));
+  ASSERT_FALSE(try_tie(clock, 500, kSecond / 2));
+  EXPECT_TRUE(interval_of(clock, 1050)) << "a tie that only came late is no doubt";
+  ASSERT_FALSE(try_tie(clock, 0, 4 * kSecond));
+  EXPECT_FALSE(interval_of(clock, 500) || interval_of(clock, 1050));
+  // A day later the 4 s are within the rating.
+  ASSERT_TRUE(try_tie(clock, 90'000'000, 90'004 * kSecond));
+  EXPECT_FALSE(interval_of(clock, 500) || interval_of(clock, 1000) || interval_of(clock, 80'000'000));
+  EXPECT_TRUE(interval_of(clock, 90'000'001).value().contains({kEpoch + 90'004'001 * kMillisecond}));
+}
+
 TEST(SampleClock, ErasAndGroupsAreNotMixed) {
   SampleClock clock(1, 0);
   clock.tie(0, span_at(0), answer_at(0, 0, 9, 9));
@@ -166,6 +225,21 @@ TEST(Deadline, ItFollowsTheOutlookAsFarAsThatGoes) {
   EXPECT_NEAR(static_cast<double>(near.answer.counter.ns), 1e9 * 4096 / 4097, 2);
   EXPECT_TRUE((Interval<Nanos>{-502, 502}.holds(near.late)));
   EXPECT_GT(deadline_for({kEpoch + 2 * kSecond}, {}, outlook.at({}), &outlook).late.latest, kMillisecond);
+}
+
+TEST(Timestamps, OneOfTheBootClockFromBeforeASuspendIsRefused) {
+  for (const Nanos sleep : {Nanos{0}, kSecond}) {
+    Timestamps timestamps;
+    const Nanos slept = time_asleep().latest;
+    const Nanos taken = read_clock(CLOCK_BOOTTIME);
+    (void)timestamps.place(CLOCK_MONOTONIC_RAW, raw_now().ns, 0, {1, 0, slept - sleep});
+    const auto place = [&] { return timestamps.place(CLOCK_BOOTTIME, taken, 0, {2, raw_now().ns, slept}); };
+    if (sleep == 0) {
+      EXPECT_EQ(place().boot, 1);
+    } else {
+      EXPECT_THAT(place, ThrowsMessage<std::runtime_error>(HasSubstr("suspended")));
+    }
+  }
 }
 
 TEST(WallSteps, NoReadingThatTheClockMayHaveGivenBeforeAStepIsPlaced) {

@@ -52,6 +52,8 @@ Span Timestamps::place(clockid_t clock, Nanos timestamp, Nanos error, Start pres
   const Start& start = raw.earliest.ns >= present.origin ? present : earlier_;
   if (start.boot == 0 || raw.earliest.ns < start.origin)
     throw std::runtime_error("that timestamp is from before the daemon started, or is of another clock");
+  if (clock == CLOCK_BOOTTIME && time_asleep().earliest > start.slept)
+    throw std::runtime_error("that timestamp of CLOCK_BOOTTIME is from before the host was last suspended");
   return {{{raw.earliest.ns - start.origin}, {raw.latest.ns - start.origin}}, start.boot};
 }
 

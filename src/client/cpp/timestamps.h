@@ -37,6 +37,7 @@ class Timestamps {
   struct Start {
     BootId boot = 0;
     Nanos origin = 0;
+    Nanos slept = 0;  ///< See `HostCounter`.
   };
 
   /// For an instant that is past, and within `error` of when `clock` read `timestamp`. Throws BadInput, or

@@ -102,6 +102,22 @@ TEST(ClockHistory, DISABLED_BoundsHoldThroughThreeChangesOfRateThatCancel) {
   EXPECT_TRUE(history.locate(kSecond / 2 + 2 * kMillisecond).contains({kSecond / 2})) << "the bound misses";
 }
 
+TEST(ClockHistory, BoundsHoldThroughAnyChangesOfRateBetweenReadingsThatAreFarApart) {
+  ClockHistory history({{}, 0, 0}, kKernelSlewPpb);
+  history.add({{{60 * kSecond}, {60 * kSecond}}, 60 * kSecond, 0}, false);
+  // It ran 5% slow for the last second, having gained as much before.
+  EXPECT_TRUE(history.locate(59'050 * kMillisecond).contains({59 * kSecond}));
+}
+
+TEST(ClockHistory, ABurstOfReadingsLeavesThoseAroundOlderTimestamps) {
+  ClockHistory history({{}, 0, 0}, kKernelSlewPpb);
+  const auto read_at = [&](Nanos at) { history.add({{{at}, {at}}, at, 0}, false); };
+  for (Nanos at = kSecond; at < 400 * kSecond; at += kSecond / 10) read_at(at);
+  for (Nanos at = 0; at < 10'000; ++at) read_at(400 * kSecond + at * kMicrosecond);
+  for (Nanos age = kMillisecond; age < 100 * kSecond; age *= 2)
+    EXPECT_LT(history.locate(400 * kSecond - age).half_width(), (age + 10 * kMillisecond) / 500) << age;
+}
+
 TEST(ClockHistory, BoundsHoldWhenAnUndeclaredSlewIsReversed) {
   Random random(1);
   for (int i = 0; i < 20'000; ++i) {

@@ -12,7 +12,11 @@ namespace {
 constexpr Nanos kQuietAfterStep = 3 * kSecond;
 constexpr Nanos kQuietAfterBreach = 60 * kSecond;
 constexpr Nanos kRounding = 2;
-constexpr std::size_t kPairsKept = 128;
+constexpr std::size_t kPairsKept = 256;
+/// No device dates an older instant.
+constexpr Nanos kOldestPair = 150 * kSecond;
+/// Over longer than this, sound software may change the rate three times, and end where it began.
+constexpr Nanos kLongestAsDeclared = 10 * kSecond;
 /// The kernel keeps a rate by switching between two multipliers. They are 2^-21 apart on a 4 GHz clock.
 constexpr std::int64_t kMultiplierStepPpb = 477;
 /// `adjtime` slews by 500 ppm either way, which the kernel does not declare, and the frequency can be set to
@@ -48,7 +52,8 @@ Interval<RawTime> narrowed(Interval<RawTime> found, Interval<RawTime> other) {
 // side only. Whatever it gained or lost there is then part of what it gained or lost in all.
 std::optional<Interval<RawTime>> locate_as_declared(Nanos stamp, const ClockPair& before,
                                                     const ClockPair& after) {
-  if (!before.declared_ppb || !after.declared_ppb) return std::nullopt;
+  if (!before.declared_ppb || !after.declared_ppb || after.foreign - before.foreign > kLongestAsDeclared)
+    return std::nullopt;
   const std::int64_t slow = std::min(*before.declared_ppb, *after.declared_ppb) - kMultiplierStepPpb;
   const std::int64_t fast = std::max(*before.declared_ppb, *after.declared_ppb) + kMultiplierStepPpb;
   const auto least = [&](RawTime end) {
@@ -72,6 +77,16 @@ std::optional<Interval<RawTime>> locate_as_declared(Nanos stamp, const ClockPair
   return if_set(after.raw.earliest)
       .hull(if_set(after.raw.latest))
       .hull(narrowed(if_slewed(after), if_slewed(before)));
+}
+
+/// Of the older half, the one whose going leaves the shortest gap; or the oldest, once it is of no use.
+auto least_needed(const std::deque<ClockPair>& pairs) {
+  if (pairs.back().foreign - pairs[1].foreign > kOldestPair) return pairs.begin();
+  const auto gap_without = [](const auto& pair) { return pair[1].foreign - pair[-1].foreign; };
+  auto least = pairs.begin() + 1;
+  for (auto each = least; each != pairs.begin() + kPairsKept / 2; ++each)
+    least = gap_without(each) < gap_without(least) ? each : least;
+  return least;
 }
 
 }  // namespace
@@ -113,7 +128,7 @@ bool ClockHistory::add(const ClockPair& pair, bool stepped) {
     steady_from_ = std::max(steady_from_, pair.raw.latest + (stepped ? kQuietAfterStep : kQuietAfterBreach));
     pairs_.clear();
   }
-  if (pairs_.size() == kPairsKept) pairs_.pop_front();
+  if (pairs_.size() == kPairsKept) pairs_.erase(least_needed(pairs_));
   pairs_.push_back(pair);
   return within_limit;
 }

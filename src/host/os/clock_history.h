@@ -47,16 +47,16 @@ class ClockHistory {
 
   /// When the foreign clock read `stamp`, provided that it ran steadily between then and `pair`.
   [[nodiscard]] Interval<RawTime> locate(Nanos stamp, const ClockPair& pair) const;
-  /// The same from the pairs on either side of it. If the clock gained between them what the kernel declared,
-  /// this is far tighter, provided that the tick or the phase-locked loop did not change its rate more than
-  /// twice in that time, and that no such change was cancelled by another slew.
+  /// The same from the pairs on either side of it. If they are close, and the clock gained between them what
+  /// the kernel declared, this is far tighter, provided that the tick or the phase-locked loop did not change
+  /// its rate more than twice in that time, and that no such change was cancelled by another slew.
   [[nodiscard]] Interval<RawTime> locate(Nanos stamp) const;
   /// True if the clock has run steadily from well before `since` until the last pair.
   [[nodiscard]] bool steady_since(RawTime since) const { return since >= steady_from_; }
   [[nodiscard]] const ClockPair& last() const { return pairs_.back(); }
 
  private:
-  std::deque<ClockPair> pairs_;  ///< The latest few, all since the last step.
+  std::deque<ClockPair> pairs_;  ///< The latest, and some older, all since the last step.
   std::int64_t slew_ppb_;
   RawTime steady_from_;
 };
