@@ -54,7 +54,7 @@ void print_cautions(const client::Tightness& demand, const KeeperReport& report)
   print_row("Assured", assured > 0 ? fmt::format("for at least {} s{}, even if every radio link fails now",
                                                  assured / kSecond,
                                                  demand.group ? " or until it joins another group" : "")
-                                   : "only while the radio works: there is under a second to spare");
+                                   : "only while the radio and the daemon work");
   print_row("Slew", describe_slew(report));
 }
 
@@ -63,7 +63,8 @@ KeeperReport with_assurance(client::Client& device, const client::Tightness& dem
   try {
     if (const Nanos assured = assured_for(demand, report); assured > 0)
       device.assure(report.answer.counter + assured);
-  } catch (const std::runtime_error&) {
+  } catch (const std::runtime_error& error) {
+    warn(fmt::format("nothing is assured: {}", error.what()));
     report.forecast.clear();
   }
   return report;

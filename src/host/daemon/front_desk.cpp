@@ -235,6 +235,21 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskCensus& request) {
   clients_.reply(to, report);
 }
 
+void FrontDesk::give_assurances(const std::function<void(std::span<const Outlook>)>& publish) {
+  for (const auto& [to, until] : std::exchange(to_assure_, {})) {
+    try {
+      const Counter now = platform_.now();
+      const std::vector<Outlook> outlooks = device_.assure(until, now);
+      if (!outlooks.empty()) publish(outlooks);
+      if ((outlooks.empty() ? now : outlooks.back().base + outlooks.back().horizon) < until)
+        throw std::runtime_error("its forecast no longer reaches so far");
+      handle(to, ipc::Now{});
+    } catch (const std::runtime_error& error) {
+      clients_.reply(to, ipc::Refusal{error.what()});
+    }
+  }
+}
+
 void FrontDesk::list_newcomers() {
   for (const JoinRequest& request : device_.take_join_requests()) newcomers_.add(request, platform_.now());
 }

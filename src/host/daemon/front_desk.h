@@ -25,8 +25,9 @@ class FrontDesk {
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }
-  /// Outlooks that a client has asked the page to keep, if any has since the last call.
-  std::vector<Outlook> take_assured() { return std::exchange(assured_, {}); }
+  /// Has `publish` put on the page what clients have asked it to keep, and only then answers them. If that
+  /// throws std::runtime_error, they are refused.
+  void give_assurances(const std::function<void(std::span<const Outlook>)>& publish);
   void list_newcomers();
   /// See `AlarmDesk::run`.
   void post_alarms() { alarms_.run(); }
@@ -60,10 +61,7 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::AskMine& request);
   void handle(const ReplyTo& to, const ipc::AskRoster& request);
   void handle(const ReplyTo& to, const ipc::AskReport& request);
-  void handle(const ReplyTo& to, const ipc::Assure& request) {
-    assured_ = device_.assure(request.until, platform_.now());
-    handle(to, ipc::Now{});
-  }
+  void handle(const ReplyTo& to, const ipc::Assure& request) { to_assure_.emplace_back(to, request.until); }
   void handle(const ReplyTo& to, const ipc::AskNewcomers& request);
   void handle(const ReplyTo& to, const ipc::OfferRoster& request);
   void handle(const ReplyTo& to, const ipc::AskCensus& request);
@@ -82,7 +80,7 @@ class FrontDesk {
 
   Device& device_;
   Platform& platform_;
-  std::vector<Outlook> assured_;
+  std::vector<std::pair<ReplyTo, Counter>> to_assure_;
   ipc::Report& status_;
   ClientServer clients_;
   LogDesk logs_;

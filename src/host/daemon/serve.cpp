@@ -286,10 +286,12 @@ class Daemon final : public Port {
     for (ArchiveBatch& batch : std::exchange(output.archive, {})) platform_.archive(std::move(batch));
     for (const CableMessage& message : std::exchange(output.cable, {})) platform_.send_cable(message);
     submit_to_disk();
-    if (const auto assured = desk_.take_assured(); page_ && !assured.empty()) {
+    desk_.give_assurances([this](std::span<const Outlook> assured) {
+      if (page_trouble_) throw std::system_error(page_trouble_, "the daemon has no shared page");
+      if (!page_) return;
       page_->assure(assured);
-      outlook_changed_ = true;
-    }
+      publish(*page_);
+    });
     if (page_ && std::exchange(outlook_changed_, false)) publish(*page_);
     for (StampResult& result : std::exchange(output.stamps, {})) desk_.finish(std::move(result));
     for (Accusation& accusation : std::exchange(output.accusations, {})) note_flag(std::move(accusation));

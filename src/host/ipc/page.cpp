@@ -118,9 +118,9 @@ class PageReader::Impl {
 
   /// For a reading past the horizon, so it may take system calls.
   void continue_as_assured(Outlook& outlook, Counter now) const {
-    std::error_code unlinked;
-    std::filesystem::path page = std::filesystem::read_symlink(link_, unlinked);
-    if (unlinked) page = spare_page(link_);
+    std::error_code ignored;
+    const std::filesystem::path page =
+        is_spare_ ? spare_page(link_) : std::filesystem::read_symlink(link_, ignored);
     const Descriptor file(open(assured_file(page).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
     struct stat of_file {};
     if (!file || fstat(file.get(), &of_file) != 0 || of_file.st_uid != owner_) return;
@@ -164,10 +164,12 @@ class PageReader::Impl {
     if (const HostTime now = host_now(); now >= next_reopen_) {
       next_reopen_ = now + kReopenPeriod;
       Descriptor file = open_page(link_, O_RDONLY);
-      if (!file) file = open_spare_page(link_, O_RDONLY);
+      const bool is_spare = !file;
+      if (is_spare) file = open_spare_page(link_, O_RDONLY);
       unlinked_ = !file;
       if (struct stat status{}; file && fstat(file.get(), &status) == 0) {
         owner_ = status.st_uid;
+        is_spare_ = is_spare;
         return mmap(page_, sizeof(Page), PROT_READ, MAP_SHARED | MAP_FIXED, file.get(), 0) != MAP_FAILED;
       }
     }
@@ -179,6 +181,7 @@ class PageReader::Impl {
   std::mutex reopening_;
   HostTime next_reopen_;
   std::atomic<uid_t> owner_ = 0;
+  std::atomic<bool> is_spare_ = false;  ///< The page that is mapped, whatever link an earlier start left.
   std::atomic<bool> unlinked_ = false;  ///< The folder's link led to no page when it was last tried.
 };
 
@@ -262,9 +265,11 @@ class PageWriter::Impl {
       struct flock alive {
         .l_type = F_RDLCK
       };
-      fcntl(assured_.get(), F_OFD_SETLK, &alive);
-    } catch (const BadInput&) {
-      assured_ = {};  // The last file may be from before a fault of the counter.
+      if (fcntl(assured_.get(), F_OFD_SETLK, &alive) != 0) throw_errno("cannot lock what is assured");
+    } catch (const std::runtime_error&) {
+      // An assurance that stands must hold. One that has ended may be from before a fault of the counter.
+      if (published_.outlook.assured_ms == 0) assured_ = {};
+      throw;
     }
   }
 

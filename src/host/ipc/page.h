@@ -59,7 +59,7 @@ class PageWriter {
 
   void publish(const HostCounter& counter, const Outlook& outlook);
   /// Leaves these beside the page, for as long as its outlooks' `assured_ms` lets readers use them. They are
-  /// end to end, and of one length.
+  /// end to end, and of one length. Throws std::runtime_error, and then leaves the last in place.
   void assure(std::span<const Outlook> outlooks);
   /// Until the next `publish`, no reader that starts after this returns gets an answer for a later reading.
   void end_at(Counter last);
