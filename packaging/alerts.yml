@@ -49,6 +49,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "No feed holds the mine to true time, so it may be drifting from UTC. Run `meshtime status` on the anchors"}
+      # Any kind that has no rule of its own.
+      - alert: MeshtimeFinding
+        expr: max by (kind) (meshtime_mine_finding{kind!~"late|unseen|forked_roster|no_feed|archive_failing|no_spare_voter|cut_off"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The mine has the finding {{ $labels.kind }}. `meshtime mine` says what to do"}
       - alert: MeshtimeMineSplit
         expr: max(meshtime_mine_groups) > 1
         for: 2m

@@ -17,9 +17,11 @@
 #include "device/record/ids.h"
 #include "device/record/label.h"
 #include "device/record/record.h"
+#include "device/record/tries.h"
 #include "files.h"
 #include "host/os/files.h"
 #include "host/os/workers.h"
+#include "inquiry/judge/retry_caution.h"
 #include "output.h"
 #include "receipts_file.h"
 
@@ -133,15 +135,18 @@ std::optional<std::string> save(const client::Outcome& outcome, const Destinatio
   }
 }
 
-std::string label_of(const ipc::Stamped& stamp) { return decode_record(stamp.record).stamp().label; }
+bool may_be_a_retry(const Record& record) { return may_be_a_retry(record.entry, record.index); }
 
 Json to_json(const ipc::Stamped& stamp, const Destination& place) {
+  const Record record = decode_record(stamp.record);
   return with_cargo(cli::to_json(stamp.answer), stamp.data, stamp.urgent)
       .set("id", stamp.id)
       .set("copies", stamp.copies)
       .set("clear", stamp.clear)
       .set("delivered", stamp.delivered)
-      .set("label", label_of(stamp))
+      .set("label", record.stamp().label)
+      .set("may_be_retry", may_be_a_retry(record))
+      .set("caution", may_be_a_retry(record) ? inquiry::kMayBeARetry : "")
       .set("record", place.path().string())
       .set("receipts", receipts_beside(place.path()).string());
 }
@@ -184,7 +189,8 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
     return kYes;
   }
   print_row("Stamp", outcome.stamp.id);
-  if (const std::string label = label_of(outcome.stamp); !label.empty()) print_row("Label", label);
+  const Record record = decode_record(outcome.stamp.record);
+  if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
   print_cargo(outcome.stamp.data, outcome.stamp.urgent);
   print_row("Record", place.path().string());
   print_row("Receipts", receipts_beside(place.path()).string());
@@ -196,6 +202,7 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
                                    : "not yet");
   if (outcome.stamp.delivered) print_row("At a gateway", *outcome.stamp.delivered ? "yes" : "not yet");
   print_rows(outcome.stamp.answer);
+  if (may_be_a_retry(record)) print_row("Caution", inquiry::kMayBeARetry);
   return kYes;
 }
 
@@ -243,6 +250,8 @@ int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vecto
     } else if (saved) {
       print_line(
           fmt::format("{}  {}, {} copies  {}", stamp.id, name(stamp.answer.status), stamp.copies, file));
+      if (may_be_a_retry(decode_record(stamp.record)))
+        warn(fmt::format("{}: {}", file, inquiry::kMayBeARetry));
     } else {
       warn(fmt::format("{}: {}", file, errors[i]));
     }
@@ -314,13 +323,18 @@ void warn_of_shortfalls(const std::vector<client::Outcome>& outcomes, const Argu
 
 /// A stamp is worth having without them, so a failure is only told of.
 void ask_for_trails(client::Client& device, const std::vector<ipc::Event>& picks) {
+  std::set<std::string> problems;
   for (const ipc::Event& pick : picks) {
     try {
       device.keep_trails(pick.at ? *pick.at : device.capture());
+    } catch (const ipc::Unreachable& error) {
+      problems.emplace(error.what());
+      break;
     } catch (const std::runtime_error& error) {
-      return warn(fmt::format("a pick gets no dense trails: {}", error.what()));
+      problems.emplace(error.what());
     }
   }
+  for (const std::string& problem : problems) warn("a pick gets no dense trails: " + problem);
 }
 
 int stamp(const Arguments& arguments) {

@@ -238,6 +238,9 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_stamp_detailed(meshtime_client* cli
 const uint8_t* meshtime_data(const meshtime_stamp* stamp, size_t* size);
 /* As it was signed, which for a retry is as it was first asked. */
 bool meshtime_is_urgent(const meshtime_stamp* stamp);
+/* Its event had a retry key and no capture, and the device could not rule out an earlier try. The event then
+ * came no later than the stamp's answer, and perhaps long before. */
+bool meshtime_may_be_retry(const meshtime_stamp* stamp);
 
 /* For a pick: asks this device and those near it to log dense trails around a moment of the last 20 s, so
  * that stamps of it can be compared closely. Nothing rings. An older moment gives MESHTIME_REFUSED. */
@@ -271,9 +274,9 @@ typedef struct meshtime_span {
 
 /* The span of a past instant that was within `error_ns` of when one of this host's clocks read
  * `timestamp_ns`. CLOCK_MONOTONIC_RAW adds no doubt. CLOCK_MONOTONIC, CLOCK_BOOTTIME and CLOCK_REALTIME can
- * be steered, which adds about 0.15% of its age if an earlier call on any of them came before it, and
- * otherwise up to 30%. They read adjtimex. One of CLOCK_REALTIME must be from after the client was opened and
- * the clock last set. */
+ * be steered, which adds about 0.15% of its age if calls on any of them came before and after it,
+ * within 10 s of each other, and otherwise up to 30%. The call itself counts. They read adjtimex. One of
+ * CLOCK_REALTIME must be from after the client was opened and the clock last set. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_span_of(meshtime_client* client, int clock, int64_t timestamp_ns,
                                                      int64_t error_ns, meshtime_span* out);
 
@@ -292,7 +295,9 @@ void meshtime_sample_clock_close(meshtime_sample_clock* clock);
 /* Says when a sample was taken, within the last two minutes. Each tie must be of a later sample than the
  * last. MESHTIME_REFUSED or MESHTIME_UNREACHABLE means that the device has no time for it: carry on, and the
  * other ties cover the gap. MESHTIME_BAD_INPUT is also for a tie that contradicts the rating. Samples after
- * the last good tie then have no answer until another fits. If samples were lost, open a new clock. */
+ * the last good tie then have no answer until another fits, and those between the two only if the next tie
+ * refutes the refused one. If the count has gone back, no sample has one. If samples were lost, or the count
+ * began again, open a new clock. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_tie(meshtime_sample_clock* clock, int64_t sample,
                                                  const meshtime_span* taken, int64_t timeout_ns);
 

@@ -135,7 +135,8 @@ struct Stamp {
   std::vector<std::uint8_t> record;
   std::vector<std::uint8_t> receipts;  ///< To save beside the record, as RECORD.receipts.
   std::optional<std::string> data = std::nullopt;
-  bool urgent = false;  ///< As it was signed, which for a retry is as it was first asked.
+  bool urgent = false;        ///< As it was signed, which for a retry is as it was first asked.
+  bool may_be_retry = false;  ///< Then its event came no later than `answer`, and perhaps long before.
 };
 
 /// The stamp of one event in a batch, or why there is none.
@@ -154,6 +155,7 @@ class Outcome {
                 {receipts, receipts + size}};
       if (const std::uint8_t* data = meshtime_data(&raw, &size)) stamp_.data.emplace(data, data + size);
       stamp_.urgent = meshtime_is_urgent(&raw);
+      stamp_.may_be_retry = meshtime_may_be_retry(&raw);
     }
   }
 

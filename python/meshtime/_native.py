@@ -127,6 +127,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "receipts": (c_void_p, [POINTER(Stamp), POINTER(c_size_t)]),
     "data": (c_void_p, [POINTER(Stamp), POINTER(c_size_t)]),
     "is_urgent": (c_bool, [POINTER(Stamp)]),
+    "may_be_retry": (c_bool, [POINTER(Stamp)]),
     "wait_delivered": (c_int, [c_void_p, c_char_p, c_int64]),
     "keep_trails": (c_int, [c_void_p, Moment]),
     "stamp_detailed": (c_int, [c_void_p, POINTER(Event), POINTER(Details), c_size_t, c_int64, POINTER(Stamp)]),

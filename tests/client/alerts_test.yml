@@ -98,6 +98,17 @@ tests:
           - {labels: '{instance="frozen"}', value: 1}
           - {labels: '{instance="file deleted"}', value: 1}
           - {labels: '{instance="exporter dead"}', value: 1}
+  # Every kind of finding has an alert. A stretch that is cut off has one for each silent device.
+  - interval: 1m
+    input_series:
+      - {series: 'meshtime_mine_finding{kind="old_survey"}', values: 1x9}
+      - {series: 'meshtime_mine_finding{kind="of a later release"}', values: 1x9}
+      - {series: 'meshtime_mine_archiving', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="MeshtimeFinding"}', value: 2}
   # Metrics that never came, or only from a device that is no gateway.
   - interval: 1m
     input_series:

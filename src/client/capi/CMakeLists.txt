@@ -5,7 +5,7 @@ include(CMakePackageConfigHelpers)
 add_library(meshtime_shared SHARED answers.cpp bridge.cpp instruments.cpp sleep.cpp stamps.cpp)
 add_library(meshtime::meshtime ALIAS meshtime_shared)
 meshtime_configure(meshtime_shared PRIVATE)
-target_link_libraries(meshtime_shared PRIVATE mt_client mt_utc)
+target_link_libraries(meshtime_shared PRIVATE mt_client mt_record mt_utc)
 target_include_directories(meshtime_shared PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_options(meshtime_shared PRIVATE

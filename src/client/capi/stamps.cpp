@@ -5,6 +5,8 @@
 #include "client/capi/bridge.h"
 #include "common/base/error.h"
 #include "device/record/label.h"
+#include "device/record/record.h"
+#include "device/record/tries.h"
 
 using meshtime::capi::checked_timeout;
 using meshtime::capi::client_of;
@@ -45,8 +47,22 @@ meshtime_stamp without_memory(meshtime_result result) {
   return {.result = result, .error = meshtime::client::kOutOfMemory, .id = ""};
 }
 
-meshtime_stamp to_stamp(meshtime_result result, meshtime::ipc::Stamped stamped) {
-  auto* owner = new (std::nothrow) meshtime::ipc::Stamped(std::move(stamped));
+struct Owner : meshtime::ipc::Stamped {
+  bool may_be_retry = false;
+};
+
+/// `last` is the entry that was last read, which the stamps of a batch share.
+bool may_be_retry(const meshtime::ipc::Stamped& stamped, std::optional<meshtime::Entry>& last) noexcept try {
+  const meshtime::StampId id = meshtime::parse_stamp_id(stamped.id).value();
+  if (!last || last->log != id.log || last->seq != id.seq)
+    last = meshtime::decode_record(stamped.record).entry;
+  return may_be_a_retry(*last, id.index);
+} catch (const std::exception&) {
+  return true;  // It cannot be ruled out.
+}
+
+meshtime_stamp to_stamp(meshtime_result result, meshtime::ipc::Stamped stamped, bool may_be_retry = false) {
+  auto* owner = new (std::nothrow) Owner{std::move(stamped), may_be_retry};
   if (owner == nullptr) return without_memory(result == MESHTIME_OK ? MESHTIME_IN_DOUBT : result);
   return {.result = result,
           .error = owner->error.c_str(),
@@ -63,8 +79,11 @@ template <class Call>
 meshtime_result fill(std::span<meshtime_stamp> stamps, const Call& call) noexcept {
   try {
     std::vector<Outcome> outcomes = call();
+    std::optional<meshtime::Entry> last;
     for (std::size_t i = 0; i < stamps.size(); ++i) {
-      stamps[i] = to_stamp(result_of(outcomes[i].fate), std::move(outcomes[i].stamp));
+      auto& [fate, stamp] = outcomes[i];
+      const bool is_marked = fate == Fate::issued && may_be_retry(stamp, last);
+      stamps[i] = to_stamp(result_of(fate), std::move(stamp), is_marked);
     }
   } catch (const std::exception&) {
     // Nothing was sent.
@@ -142,7 +161,7 @@ meshtime_result meshtime_wait_delivered(meshtime_client* client, const char* id,
 
 const uint8_t* meshtime_data(const meshtime_stamp* stamp, size_t* size) {
   static constexpr uint8_t kEmpty = 0;
-  const auto* owner = static_cast<const meshtime::ipc::Stamped*>(stamp->owner);
+  const auto* owner = static_cast<const Owner*>(stamp->owner);
   *size = 0;
   if (owner == nullptr || !owner->data) return nullptr;
   *size = owner->data->size();
@@ -150,8 +169,12 @@ const uint8_t* meshtime_data(const meshtime_stamp* stamp, size_t* size) {
 }
 
 bool meshtime_is_urgent(const meshtime_stamp* stamp) {
-  const auto* owner = static_cast<const meshtime::ipc::Stamped*>(stamp->owner);
+  const auto* owner = static_cast<const Owner*>(stamp->owner);
   return owner != nullptr && owner->urgent;
+}
+
+bool meshtime_may_be_retry(const meshtime_stamp* stamp) {
+  return stamp->owner != nullptr && static_cast<const Owner*>(stamp->owner)->may_be_retry;
 }
 
 meshtime_result meshtime_get(meshtime_client* client, const char* id, int64_t timeout_ns,
@@ -161,14 +184,14 @@ meshtime_result meshtime_get(meshtime_client* client, const char* id, int64_t ti
 }
 
 const uint8_t* meshtime_receipts(const meshtime_stamp* stamp, size_t* size) {
-  const auto* owner = static_cast<const meshtime::ipc::Stamped*>(stamp->owner);
+  const auto* owner = static_cast<const Owner*>(stamp->owner);
   *size = owner != nullptr ? owner->receipts.size() : 0;
   return owner != nullptr ? owner->receipts.data() : nullptr;
 }
 
 void meshtime_release(meshtime_stamp* stamps, size_t count) {
   for (meshtime_stamp& stamp : std::span(stamps, count)) {
-    delete static_cast<meshtime::ipc::Stamped*>(stamp.owner);
+    delete static_cast<Owner*>(stamp.owner);
     stamp = {.result = MESHTIME_BAD_INPUT, .error = "the stamp was released", .id = ""};
   }
 }

@@ -7,6 +7,7 @@
 #include "inquiry/custody/excerpt_rows.h"
 #include "inquiry/custody/inventory.h"
 #include "inquiry/intake/readings.h"
+#include "inquiry/judge/retry_caution.h"
 #include "inquiry/judge/unseen_tries.h"
 #include "inquiry/order.h"
 
@@ -67,11 +68,7 @@ Judgement Dossier::on(const Entry& entry, std::size_t index, const SignatureChec
   Judgement judgement = on({entry.log, entry.seq, index});
   if (signature.disowned) judgement.add(describe_disowned(entry.log.device), true);
   judgement.add(signature.caution, false);
-  if (may_be_a_retry(entry, index))
-    judgement.add(
-        "it may be a retry: its issuer could not rule out an earlier try, so its event came no later than "
-        "this",
-        false);
+  if (may_be_a_retry(entry, index)) judgement.add(kMayBeARetry, false);
   return judgement;
 }
 
