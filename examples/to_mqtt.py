@@ -1,18 +1,23 @@
 #!/usr/bin/python3
 """Publishes each reading and alarm of an archive to an MQTT broker.
 
-The cursor is saved once the broker has the message. A crash between the two repeats that one, under the same id.
-A later verdict on any event goes to mine/doubts/DEVICE, with the event's id.
+Messages wait in CURSOR_FILE.outbox until the broker has them, and alarms go first. A crash repeats those that were on
+their way, under the same ids. A later verdict on any event goes to mine/doubts/DEVICE, with the event's id.
 """
 
 import argparse
 import json
 import os
 import queue
+import secrets
+import socket
+import sqlite3
+import ssl
 import sys
+import threading
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import meshtime
 
@@ -21,56 +26,220 @@ try:
 except ImportError:
     sys.exit("this needs the package python3-paho-mqtt")
 
+KINDS = ("alarms", "doubts", "readings")
+MOST_IN_FLIGHT = 100
+REST_S = 2
+PATIENCE_S = 15  # For any answer of the broker's.
+UNHEARD_FOR_S = 600  # So long an alarm is repeated while it has no subscriber.
+PUBACK, NO_SUBSCRIBER, FIRST_REFUSAL, TOO_LARGE = 0x40, 0x10, 0x80, 0x95
 
-class Broker(mqtt.Client):  # type: ignore[misc]
-    """It keeps trying, and says when its state changes. Nothing is lost meanwhile."""
 
-    def __init__(self, options: argparse.Namespace) -> None:
+class Message(NamedTuple):
+    number: int
+    kind: str
+    topic: str
+    text: str
+    unheard_since: float | None
+
+
+class Outbox:
+    """What has been read and not yet delivered. The cursor's file stays before all of it, so this may be lost."""
+
+    def __init__(self, cursor_file: Path) -> None:
+        self.cursor_file, path = cursor_file, outbox_of(cursor_file)
+        self.saved = cursor_file.read_text("utf-8-sig").strip() if cursor_file.exists() else None
+        path.touch(0o600)
+        self.rows = sqlite3.connect(path)
+        self.rows.executescript("""
+            PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+            CREATE TABLE IF NOT EXISTS place(read, saved);
+            CREATE TABLE IF NOT EXISTS waiting(
+                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, unheard_since, due, event, after);
+            CREATE INDEX IF NOT EXISTS by_turn ON waiting(kind, due);
+            CREATE INDEX IF NOT EXISTS by_event ON waiting(event);
+            UPDATE waiting SET due = 0 WHERE due > 0;""")
+        self.read: str | None
+        self.read, saved = self.rows.execute("SELECT * FROM place").fetchone() or (None, None)
+        if self.saved not in (saved, self.delivered_to()):
+            self.rows.execute("DELETE FROM waiting")
+            self.read = self.saved
+        self.rests_until = dict.fromkeys(KINDS, 0.0)
+
+    def add(self, event: dict[str, Any]) -> None:
+        kind = "doubts" if event["kind"] != "event" else "alarms" if event["urgent"] else "readings"
+        if kind != "readings" or event["data"] is not None:
+            # By number, as a name could hold a topic's wildcards.
+            self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?)", (
+                kind, f"mine/{kind}/{event['device']}", message_of(event), event.get("event", event["id"]), self.read))
+            self.read = event["cursor"]
+
+    def next(self, busy: set[int], most: int) -> list[Message]:
+        """Alarms get the places first. No verdict passes an earlier word on its event."""
+        def some(kind: str, least: float, greatest: float) -> list[Message]:
+            return [Message(*row) for row in self.rows.execute("""
+                SELECT number, kind, topic, text, unheard_since FROM waiting AS this
+                WHERE kind = ? AND due BETWEEN ? AND ?
+                AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
+                ORDER BY due, number LIMIT ?""", (kind, least, greatest, most + len(busy))) if row[0] not in busy]
+        now, found = time.monotonic(), []
+        for kind in KINDS:
+            found += some(kind, 0, 0) + (some(kind, 1e-9, now) if now >= self.rests_until[kind] else [])
+        found.sort(key=lambda each: 0 if each.kind == "alarms" else each.number)
+        return sorted(found[:most])
+
+    def remove(self, message: Message) -> None:
+        self.rows.execute("DELETE FROM waiting WHERE number = ?", (message.number,))
+
+    def put_off(self, message: Message, wait_s: float = REST_S) -> None:
+        """If a whole topic is refused, only a few of its messages are tried again at a time."""
+        self.rests_until[message.kind] = time.monotonic() + REST_S
+        self.rows.execute("UPDATE waiting SET due = ?, unheard_since = ? WHERE number = ?",
+                          (time.monotonic() + wait_s, message.unheard_since, message.number))
+
+    def delivered_to(self) -> str | None:
+        oldest = self.rows.execute("SELECT after FROM waiting ORDER BY number LIMIT 1").fetchone()
+        cursor: str | None = oldest[0] if oldest else self.read
+        return cursor
+
+    def save(self) -> None:
+        if not self.rows.in_transaction:
+            return
+        self.rows.execute("REPLACE INTO place(rowid, read, saved) VALUES(1, ?, ?)", (self.read, self.saved))
+        self.rows.commit()
+        if (cursor := self.delivered_to()) and cursor != self.saved:
+            draft = self.cursor_file.with_name(self.cursor_file.name + ".new")
+            with draft.open("w") as file:
+                file.write(cursor)
+                file.flush()
+                os.fsync(file.fileno())
+            draft.replace(self.cursor_file)
+            self.saved = cursor
+            self.rows.execute("UPDATE place SET saved = ?", (cursor,))
+            self.rows.commit()
+
+
+def outbox_of(cursor_file: Path) -> Path:
+    return cursor_file.with_name(cursor_file.name + ".outbox")
+
+
+def read_reasons(link: socket.socket, reasons: dict[int, int]) -> None:
+    """Notes each PUBACK's reason code, by its packet identifier, as the socket is read.
+
+    Paho 1 passes on no such code, and all its releases raise at one that MQTT 5 does not list for a PUBACK, as
+    Mosquitto's for a long message. So it is given none.
+    """
+    packet, plain = bytearray(), type(link)
+
+    def recv(self: socket.socket, size: int) -> bytes:
+        data = bytearray(plain.recv(self, size))
+        for place, byte in enumerate(data):
+            packet.append(byte)
+            # The type, and then the length of the rest, in bytes of seven bits.
+            head = next((at + 1 for at in range(1, min(len(packet), 5)) if packet[at] < 0x80), None)
+            if head and packet[0] == PUBACK and len(packet) == head + 3:
+                reasons[int.from_bytes(packet[head:-1], "big")], data[place] = byte, 0
+            if head and len(packet) - head == sum((each & 0x7F) << 7 * at for at, each in enumerate(packet[1:head])):
+                packet.clear()
+        return bytes(data)
+
+    link.__class__ = type(plain.__name__, (plain,), {"__slots__": (), "recv": recv})
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+
+class Broker:
+    """It keeps trying, and says when its state changes. It has no thread, so it cannot fail unseen."""
+
+    def __init__(self, options: argparse.Namespace, outbox: Outbox) -> None:
+        self.options, self.outbox = options, outbox
+        self.password = options.password_file and options.password_file.read_text("utf-8-sig").rstrip("\r\n")
+        self.tls = ssl.create_default_context(cafile=options.ca_file) if options.tls else None
+        if self.tls and options.cert_file:
+            self.tls.load_cert_chain(options.cert_file, options.key_file)
+        self.client: mqtt.Client | None = None
+        self.protocol, self.connect_at, self.heard_at = mqtt.MQTTv5, 0.0, 0.0
+        self.in_flight: dict[int, Message] = {}
+        self.reasons: dict[int, int] = {}
+        self.places, self.largest, self.refusal = 0, 0, ""  # From the broker's answer to a connection.
+        self.is_wary = False  # A message may have made it hang up, so the next goes alone.
+        self.said: dict[str, str] = {}
+
+    def report(self, subject: str, trouble: str, relief: str = "") -> None:
+        if trouble != self.said.get(subject, "") and (trouble or relief):
+            print(f"{self.options.host}: {trouble or relief}", file=sys.stderr, flush=True)
+        self.said[subject] = trouble
+
+    def connect(self) -> None:
+        # A name of up to 23 letters and digits is one that every broker must take.
+        client = mqtt.Client(client_id="meshtime" + secrets.token_hex(6), protocol=self.protocol)
+        client.on_socket_open = lambda _client, _data, link: read_reasons(link, self.reasons)
+        client.on_connect = lambda _client, _data, _flags, *answer: self.on_connect(*answer)
+        client.on_publish = lambda _client, _data, packet: self.on_answer(packet)
+        client.max_inflight_messages_set(0)
+        if self.options.user:
+            client.username_pw_set(self.options.user, self.password)
+        if self.tls:
+            client.tls_set_context(self.tls)
+        try:
+            client.connect(self.options.host, self.options.port or (8883 if self.tls else 1883), PATIENCE_S)
+            self.client, self.heard_at = client, time.monotonic()
+        except OSError as failure:
+            self.report("link", f"it cannot be reached: {failure}")
+            self.connect_at = time.monotonic() + REST_S
+
+    def on_connect(self, code: Any, limits: object = None) -> None:
+        if code != 0:
+            self.refusal = f"it refuses: {mqtt.connack_string(code) if isinstance(code, int) else code}"
+            return
+        self.places = min(getattr(limits, "ReceiveMaximum", MOST_IN_FLIGHT), MOST_IN_FLIGHT)
+        self.largest = getattr(limits, "MaximumPacketSize", sys.maxsize)
+        self.report("link", "", "connected")
+
+    def hang_up(self, why: str) -> None:
+        self.report("link", self.refusal or why)
         # Only MQTT 5 says when a user may not write to a topic. Earlier versions acknowledge, and drop the message.
-        super().__init__(protocol=mqtt.MQTTv5 if options.user or options.cert_file else mqtt.MQTTv311)
-        self.name, self.trouble, self.last_code = options.host, "", 0
-        self.codes: queue.SimpleQueue[int] = queue.SimpleQueue()
-        self.on_publish = lambda *_: self.codes.put(self.last_code)
-        self.on_connect = lambda _client, _data, _flags, code, *_: self.report(
-            "" if code == 0 else mqtt.connack_string(code) if isinstance(code, int) else f"it refuses: {code}")
-        self.on_connect_fail = lambda *_: self.report(f"it cannot be reached: {sys.exc_info()[1]}")
-        hint = "" if options.tls else ". If it does so every time, that port may want TLS"
-        self.on_disconnect = lambda *_: self.report(self.trouble or "it hung up" + hint)
-        if options.user:
-            password = options.password_file and options.password_file.read_text("utf-8-sig").rstrip("\r\n")
-            self.username_pw_set(options.user, password)
-        if options.tls:
-            self.tls_set(options.ca_file, options.cert_file, options.key_file)
-        self.reconnect_delay_set(max_delay=2)
-        self.connect_async(options.host, options.port or (8883 if options.tls else 1883))
-        self.loop_start()
+        if not (self.places or self.options.user or self.options.cert_file):
+            self.protocol = mqtt.MQTTv311 if self.protocol == mqtt.MQTTv5 else mqtt.MQTTv5
+        if self.client and (link := self.client.socket()):
+            link.close()
+        self.client, self.places, self.refusal, self.is_wary = None, 0, "", bool(self.in_flight)
+        self.in_flight, self.reasons, self.connect_at = {}, {}, time.monotonic() + REST_S / 2
 
-    def _handle_pubackcomp(self, *words: object) -> object:
-        """Paho 1 does not pass on an acknowledgement's reason code."""
-        self.last_code = sum(self._in_packet["packet"][2:3])
-        return super()._handle_pubackcomp(*words)
+    def on_answer(self, packet: int) -> None:
+        self.heard_at, self.is_wary = time.monotonic(), False
+        self.settle(self.in_flight.pop(packet), self.reasons.pop(packet, 0))
 
-    def report(self, trouble: str) -> None:
-        if trouble != self.trouble:
-            print(f"{self.name}: {trouble or 'connected'}", file=sys.stderr, flush=True)
-        self.trouble = trouble
+    def settle(self, message: Message, reason: int) -> None:
+        topic, now = message.topic, time.time()
+        if reason >= FIRST_REFUSAL:
+            length = " for their length" if reason == TOO_LARGE else ""
+            self.report(topic, f"it refuses messages to {topic}{length}, with MQTT's reason code {reason}")
+            return self.outbox.put_off(message)
+        self.report(topic, "")
+        self.report(message.kind, f"nobody subscribes to mine/{message.kind}" if reason == NO_SUBSCRIBER else "")
+        if reason == NO_SUBSCRIBER and message.kind == "alarms":
+            since = message.unheard_since or now
+            if 0 <= now - since < UNHEARD_FOR_S:
+                return self.outbox.put_off(message._replace(unheard_since=since), min((now - since) / 4, 20))
+            self.report(topic, f"no subscriber came for this alarm, which is given up: {message.text}")
+        self.outbox.remove(message)
 
-    def deliver(self, topic: str, message: str) -> None:
-        self.publish(topic, message, qos=1)
-        while (code := self.codes.get()) >= 0x80:
-            self.report(f"it refuses messages to {topic}, with MQTT's reason code {code}")
-            time.sleep(2)
-            self.publish(topic, message, qos=1)
-        self.report("")
-
-
-def save(cursor_file: Path, cursor: str) -> None:
-    draft = cursor_file.with_name(cursor_file.name + ".new")
-    with draft.open("w") as file:
-        file.write(cursor)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(cursor_file)
+    def run(self, wait_s: float) -> None:
+        if not self.client and time.monotonic() >= self.connect_at:
+            self.connect()
+        if not self.client:
+            return time.sleep(wait_s)
+        if self.places and not self.in_flight:
+            self.heard_at = time.monotonic()
+        free = min(self.places, 1 if self.is_wary else MOST_IN_FLIGHT) - len(self.in_flight)
+        for message in self.outbox.next({each.number for each in self.in_flight.values()}, free) if free > 0 else []:
+            if len(message.topic) + len(message.text) + 10 > self.largest:
+                self.settle(message, TOO_LARGE)
+            else:
+                self.in_flight[self.client.publish(message.topic, message.text, qos=1).mid] = message
+        if self.client.loop(wait_s) != mqtt.MQTT_ERR_SUCCESS or self.refusal:
+            self.hang_up("it hung up" + ("" if self.tls else ". If it does so every time, that port may want TLS"))
+        elif time.monotonic() - self.heard_at > PATIENCE_S:
+            self.hang_up(f"it has not answered for {PATIENCE_S} s")
 
 
 def verdict(event: dict[str, Any]) -> str:
@@ -80,7 +249,8 @@ def verdict(event: dict[str, Any]) -> str:
 
 
 def message_of(event: dict[str, Any]) -> str:
-    message = {name: event[name] for name in ("kind", "name", "label", "caution", "in_doubt", "judged", "status")}
+    message = {name: event[name] for name in ("kind", "name", "label", "caution", "in_doubt", "judged", "status",
+                                              "may_be_retry")}
     message["id"] = event.get("event", event["id"])
     message["verdict"] = verdict(event)
     message["reading"] = (event["data"] or b"").decode(errors="backslashreplace")
@@ -90,6 +260,8 @@ def message_of(event: dict[str, Any]) -> str:
     edges = [meshtime.format_utc(ns) for ns in (event["true_earliest_ns"], event["true_latest_ns"]) if ns is not None]
     proven = edges and edges[-1].endswith("Z") and not event["in_doubt"]
     message["utc_earliest"], message["utc_latest"] = edges if proven else (None, None)
+    if event["may_be_retry"]:  # Its event came no later than that, and perhaps long before.
+        message["utc_earliest"] = message["earliest_ns"] = None
     return json.dumps(message)
 
 
@@ -123,17 +295,32 @@ def read_options() -> argparse.Namespace:
     return options
 
 
+def read_events(archive: str, cursor: str | None, events: "queue.Queue[dict[str, Any] | Exception]") -> None:
+    try:
+        for event in meshtime.events(archive, cursor, follow=True):
+            events.put(event)
+        raise meshtime.Error("`meshtime events` has ended")
+    except Exception as failure:
+        events.put(failure)
+
+
 def main() -> None:
     options = read_options()
-    cursor = options.cursor_file.read_text("utf-8-sig").strip() if options.cursor_file.exists() else None
-    broker = Broker(options)
-    for event in meshtime.events(options.archive, cursor, follow=True):
-        topic = "doubts" if event["kind"] != "event" else "alarms" if event["urgent"] else "readings"
-        if topic == "readings" and event["data"] is None:
-            continue
-        # By number, as a name could hold a topic's wildcards.
-        broker.deliver(f"mine/{topic}/{event['device']}", message_of(event))
-        save(options.cursor_file, event["cursor"])
+    try:
+        outbox = Outbox(options.cursor_file)
+        broker, events = Broker(options, outbox), queue.Queue[dict[str, Any] | Exception](1000)
+        threading.Thread(target=read_events, args=(options.archive, outbox.read, events), daemon=True).start()
+        while True:
+            for event in (events.get() for _ in range(events.qsize())):
+                if isinstance(event, meshtime.BadInput) and "cursor" in str(event):
+                    sys.exit(f"{event}. To begin again, delete {options.cursor_file} and its .outbox files")
+                if isinstance(event, Exception):
+                    raise event
+                outbox.add(event)
+            broker.run(0.02 if events.empty() else 0)
+            outbox.save()
+    except sqlite3.Error as failure:
+        sys.exit(f"{outbox_of(options.cursor_file)}: {failure}. Unless another bridge has it, it may be deleted")
 
 
 if __name__ == "__main__":
