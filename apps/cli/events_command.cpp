@@ -11,13 +11,12 @@
 #include "exhibits.h"
 #include "host/os/entropy.h"
 #include "host/os/host_clock.h"
+#include "inquiry/catalogue/memo_file.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"
 #include "mirror/bookmarks.h"
 #include "output.h"
-#include "stream/docket.h"
-#include "stream/first_tries.h"
-#include "stream/told.h"
+#include "stream/revisions.h"
 
 namespace meshtime::cli {
 namespace {
@@ -29,11 +28,12 @@ constexpr int kStalledMs = 1000;
 constexpr Nanos kWaitForArchive = 30 * kSecond;
 /// The archive is judged for no more than one part in this many of the time.
 constexpr Nanos kJudgingShare = 5;
-/// At its start a follower waits this long for the verdicts on what is already there.
+/// At its start a consumer waits this long for the verdicts on what is already there, and for a lock.
 constexpr std::chrono::seconds kWaitForVerdicts(10);
 /// After its first judgement, it leaves the other cores to the mirror.
 constexpr std::size_t kJudgingThreads = 2;
-/// By then a stamp that nothing has followed has its caution.
+/// After an arrival it is judged again so often, until a stamp that nothing has followed has its lasting
+/// caution.
 constexpr Nanos kLastStampsDueWithin = 45 * kSecond;
 /// In a cursor, before `Told::sum`.
 constexpr char kSumMark = '_';
@@ -60,6 +60,12 @@ Start start_of(const Arguments& arguments, const inquiry::Archive& archive) {
   return {*position, told};
 }
 
+std::vector<std::filesystem::path> told_files(const inquiry::Archive& archive) {
+  std::vector files{archive.path() / kToldFile};
+  if (const auto cache = inquiry::cache_folder(); !cache.empty()) files.push_back(cache / kToldFile);
+  return files;
+}
+
 class Follower {
  public:
   explicit Follower(const Arguments& arguments)
@@ -83,17 +89,15 @@ class Follower {
                        batch.skipped, to_string(position_)));
       is_whole_ = false;
     }
-    const auto [firsts, rivals] = tries_.value().take(batch);
+    const OtherTries others = tries_.value().take(batch);
     for (Arrived& each : std::span(batch.stamps).subspan(position_.within.count)) {
-      docket_.judge(each, archive_.roster());
-      if (const auto first = firsts.find(each.id); first != firsts.end()) {
+      revisions_.judge(each);
+      if (const auto first = others.firsts.find(each.id); first != others.firsts.end()) {
         tell_try(each, first->second);
         continue;
       }
       position_ = each.position;
-      if (each.signature && each.verdict.in_doubt && !each.is_fork) told_.add(each.id, each.count);
-      heed_other_tries(each, rivals);
-      if (docket_.last_stamps().contains(each.id)) cautioned_.insert(each.id);
+      revisions_.tell(each, others, *covers_);
       if (wants_news_ || !each.is_fork) print(line_of(each.is_fork ? "fork" : "event", each));
     }
     position_ = {batch.end};
@@ -102,26 +106,31 @@ class Follower {
 
   int run_to_the_end() {
     begin_judging();
-    is_whole_ = take_judgement();
-    while (tell_next()) flush();
-    tell_doubts();
-    flush();
-    return is_whole_ ? kYes : kNo;
+    // Whoever reads it all waits for every verdict. One that polls must not have its alarms held up.
+    if (arguments_.has("--after") && judging_.wait_for(kWaitForVerdicts) != std::future_status::ready)
+      tell_events();
+    const bool is_judged = take_judgement();
+    tell_events();
+    if (is_judged) review();
+    while (!revisions_.is_done()) tell_revisions();
+    return is_whole_ && is_judged ? kYes : kNo;
   }
 
   /// Until its reader has gone.
   [[noreturn]] void follow() {
     begin_judging();
     if (has_events_to_tell()) judging_.wait_for(kWaitForVerdicts);
-    for (pollfd reader{.fd = STDOUT_FILENO}; reader.revents == 0; poll(&reader, 1, kLookEveryMs)) {
+    for (pollfd reader{.fd = STDOUT_FILENO}; reader.revents == 0;
+         poll(&reader, 1, revisions_.is_done() ? kLookEveryMs : 0)) {
       const bool is_done =
           judging_.valid() && judging_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
       const bool is_judged = is_done && take_judgement();
       refresh();
-      while (tell_next()) flush();
-      if (is_judged) tell_doubts();
-      flush();
-      if (!judging_.valid() && host_now() >= judge_at_ && (judged_ != state() || host_now() >= again_at_))
+      tell_events();
+      if (is_judged) review();
+      tell_revisions();
+      if (!judging_.valid() && revisions_.is_done() && host_now() >= judge_at_ &&
+          (judged_ != state() || host_now() >= again_at_))
         begin_judging();
     }
     // A judgement may have minutes to go, and its catalogue outlasts a kill.
@@ -142,13 +151,28 @@ class Follower {
 
   void refresh() {
     has_new_sources_ = archive_.refresh() || has_new_sources_;
+    if (arguments_.has("--roster")) follow_given_roster();
     covers_ = std::make_unique<inquiry::CoverBook>(archive_);
+  }
+
+  void follow_given_roster() {
+    const auto mark = archive::FileMark::of(arguments_.text("--roster"));
+    try {
+      if (std::exchange(given_roster_, mark) != mark) archive_.use_roster(given_roster(arguments_));
+    } catch (const std::runtime_error& error) {
+      warn(fmt::format("--roster has changed, and the earlier one is kept: {}", error.what()));
+    }
+  }
+
+  void tell_events() {
+    while (tell_next()) flush();
   }
 
   void print(const Json& line) { lines_ += line.dump() + '\n'; }
 
   /// A reader that has stalled must not keep retired files on the disk.
   void flush() {
+    told_.save();
     for (std::string_view rest = lines_; !rest.empty();) {
       if (pollfd reader{.fd = STDOUT_FILENO, .events = POLLOUT}; poll(&reader, 1, kStalledMs) <= 0) {
         if (arguments_.has("--follow")) refresh();
@@ -219,10 +243,14 @@ class Follower {
   void begin_judging() {
     const std::size_t threads = judged_ ? std::min(threads_, kJudgingThreads) : threads_;
     const bool is_new = std::exchange(judged_, state()) != state();
-    again_at_ = is_new && wants_news_ ? host_now() + kLastStampsDueWithin : HostTime::never();
+    if (is_new) settled_at_ = host_now() + kLastStampsSettle;
+    again_at_ = host_now() < settled_at_ ? host_now() + kLastStampsDueWithin : HostTime::never();
     judge_at_ = host_now();
-    judging_ = std::async(std::launch::async,
-                          [this, threads] { return Docket(open_archive(arguments_, "ARCHIVE"), threads); });
+    judging_ = std::async(std::launch::async, [path = archive_.path(), roster = archive_.roster(), threads] {
+      inquiry::Archive archive(path, roster);
+      archive.catalogue_patience = kWaitForVerdicts;
+      return Docket(archive, threads);
+    });
   }
 
   /// False if it failed.
@@ -230,7 +258,7 @@ class Follower {
     judging_.wait();
     judge_at_ = host_now() + kSecond + (host_now() - judge_at_) * (kJudgingShare - 1);
     try {
-      docket_ = judging_.get();
+      revisions_.take(judging_.get());
       return true;
     } catch (const std::runtime_error& error) {
       if (warned_.emplace(error.what()).second)
@@ -240,87 +268,28 @@ class Follower {
     }
   }
 
-  /// An event may have come under a later try, as the first to arrive stands for it.
-  void heed_other_tries(Arrived& event, const std::multimap<StampId, StampId>& rivals) {
-    const bool was_in_doubt = event.verdict.in_doubt;
-    if (const auto earlier = docket_.earlier_try(event.id); earlier && event.is_judged) {
-      heed_rival(archive_, *covers_, *earlier, event);
-    } else if (!event.is_judged || event.verdict.caution.find("its try ") == std::string::npos) {
-      for (auto [rival, end] = rivals.equal_range(event.id); rival != end; ++rival)
-        heed_rival(archive_, *covers_, rival->second, event);
-    }
-    if (event.verdict.in_doubt && !was_in_doubt) retried_.insert(event.id);
-  }
-
   void tell_try(const Arrived& again, const StampId& event) {
     // With news, the line of the try itself moves the cursor on.
     if (!wants_news_) position_ = again.position;
-    if (auto given = retried_.contains(event) || told_.ids().contains(event) ? std::nullopt : judged(event);
-        given && !given->verdict.in_doubt) {
-      heed_rival(archive_, *covers_, again.id, *given);
-      if (given->verdict.in_doubt && retried_.insert(event).second) print(news_of("doubt", *given));
-    }
+    if (auto revision = revisions_.on_try(again, event, *covers_)) print(news_of(std::move(*revision)));
     position_ = again.position;
     if (wants_news_) print(line_of("try", again).set("event", to_string(event)));
   }
 
-  std::optional<Arrived> judged(const StampId& id) {
-    std::optional<Arrived> stamp = look_up(archive_, *covers_, id);
-    if (stamp) docket_.judge(*stamp, archive_.roster());
-    return stamp;
+  void review() {
+    if (!revisions_.review(*covers_))
+      warn(
+          "the cursor's doubts are not on file, so each that stands is told again, and none that has ended "
+          "is taken back");
   }
 
-  /// A later try was no event, and the judgement may have seen stamps that this has not.
-  void keep_only_events(std::set<StampId>& ids) {
-    Batch keyed{.start = position_.after, .end = position_.after};
-    std::erase_if(ids, [&](const StampId& id) {
-      if (told_.ids().contains(id)) return false;
-      std::optional<Arrived> stamp = look_up(archive_, *covers_, id);
-      if (stamp && !stamp->names.empty()) keyed.stamps.push_back(*stamp);
-      return !stamp;
-    });
-    for (const auto& [id, first] : tries_.value().take(keyed).firsts) ids.erase(id);
+  void tell_revisions() {
+    for (Revision& each : revisions_.next(*covers_)) print(news_of(std::move(each)));
+    flush();
   }
 
-  /// Once all events are told.
-  void tell_doubts() {
-    if (docket_.roster_head() != archive_.roster()->head()) return;
-    std::set<StampId> standing;
-    for (const auto& [id, is_charged] : docket_.doubted()) standing.insert(id);
-    keep_only_events(standing);
-    told_.take_over(standing);
-    for (const auto& [id, count] : std::map(told_.ids())) {
-      if (standing.contains(id) || !docket_.covers(count)) continue;
-      told_.remove(id);
-      charged_.erase(id);
-      const auto event = retried_.contains(id) || docket_.earlier_try(id) ? std::nullopt : judged(id);
-      if (event && !event->verdict.in_doubt) print(news_of("cleared", *event));
-    }
-    for (const StampId& id : standing) {
-      const bool is_known = told_.ids().contains(id) || retried_.contains(id);
-      told_.add(id, 0);
-      const bool is_news = wants_news_ && docket_.doubted().at(id) && charged_.insert(id).second;
-      if (is_known && !is_news) continue;
-      if (const auto event = judged(id); event && event->verdict.in_doubt) print(news_of("doubt", *event));
-    }
-    if (wants_news_) tell_cautions();
-  }
-
-  /// Of last stamps, as each comes to have that caution, and as it loses it.
-  void tell_cautions() {
-    std::set<StampId> standing = docket_.last_stamps();
-    keep_only_events(standing);
-    std::vector<StampId> changed;
-    std::ranges::set_symmetric_difference(std::exchange(cautioned_, standing), standing,
-                                          std::back_inserter(changed));
-    for (const StampId& id : changed) {
-      if (const auto event = judged(id)) print(news_of("caution", *event));
-    }
-  }
-
-  [[nodiscard]] Json head_of(std::string_view kind, const std::string& id) const {
-    const std::string cursor =
-        to_string(position_) + (told_.sum() == 0 ? "" : kSumMark + std::to_string(told_.sum()));
+  [[nodiscard]] Json head_of(std::string_view kind, const std::string& id, std::uint64_t sum) const {
+    const std::string cursor = to_string(position_) + (sum == 0 ? "" : kSumMark + std::to_string(sum));
     return Json::object().set("kind", kind).set("cursor", cursor).set("id", id);
   }
 
@@ -333,24 +302,31 @@ class Follower {
         .set("judged", each.is_judged);
   }
 
-  [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each, const std::string& id = {}) const {
+  [[nodiscard]] Json with_stamp(const Json& head, const Arrived& each) const {
     const Stamp& stamp = each.stamp;
-    Json line = with_cargo(head_of(kind, id.empty() ? to_string(each.id) : id), stamp.data, stamp.urgent);
+    Json line = with_cargo(head, stamp.data, stamp.urgent);
     line.set("label", stamp.label)
         .set("digest", to_hex(stamp.digest))
         .take_fields(verdict_of(each))
-        .take_fields(to_json(stamp.answer));
+        .take_fields(to_json(stamp.answer))
+        .set("may_be_retry", may_be_a_retry(*each.entry, each.id.index));
     return line;
+  }
+
+  [[nodiscard]] Json line_of(std::string_view kind, const Arrived& each) const {
+    return with_stamp(head_of(kind, to_string(each.id), told_.sum()), each);
   }
 
   /// A consumer that takes every line for an event finds each field, but no id that it has, and no reading
   /// or alarm to act on again. One that asks for news gets the verdict alone, under the event's id.
-  [[nodiscard]] Json news_of(std::string_view kind, Arrived event) const {
+  [[nodiscard]] Json news_of(Revision revision) const {
+    auto& [kind, event, sum] = revision;
     const std::string id = to_string(event.id);
-    if (wants_news_) return head_of(kind, id).take_fields(verdict_of(event)).set("event", id);
+    if (wants_news_) return head_of(kind, id, sum).take_fields(verdict_of(event)).set("event", id);
     event.stamp.data.reset();
     event.stamp.urgent = false;
-    return line_of(kind, event, fmt::format("{}/{}/{}", id, kind, to_hex(random_word()))).set("event", id);
+    return with_stamp(head_of(kind, fmt::format("{}/{}/{}", id, kind, to_hex(random_word())), sum), event)
+        .set("event", id);
   }
 
   const Arguments& arguments_;
@@ -367,14 +343,13 @@ class Follower {
   std::uint64_t scars_ = 0;
   bool has_new_sources_ = true;
 
-  Docket docket_;
-  Told told_{start_.told};
-  std::set<StampId>
-      charged_;  ///< With news, a doubt has a line of its own in each run, even if its event's said so.
-  std::set<StampId> cautioned_;  ///< Told in this run as last stamps.
-  std::set<StampId> retried_;    ///< In doubt only because another try of the event may have come first.
+  archive::FileMark given_roster_;
+
+  Told told_{start_.told.value_or(0), told_files(archive_)};
+  Revisions revisions_{archive_, *tries_, told_, {.only_new = !start_.told, .news = wants_news_}};
   std::optional<std::pair<archive::Cursor, Digest>> judged_;
   HostTime judge_at_;  ///< While it is judging, when that began.
+  HostTime settled_at_;
   HostTime again_at_;  ///< Though nothing has arrived.
   std::future<Docket> judging_;
 };

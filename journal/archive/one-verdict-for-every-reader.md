@@ -2,6 +2,8 @@
 
 `events` now asks the class that `timeline` asks, for each line's name, caution and doubt, and tells of later doubts by default. A follower still hands over a new event without waiting for the archive to be judged.
 
+**Status:** Stands, but [what a consumer was told is now one state](what-a-consumer-was-told.md).
+
 ## The problem
 
 The stream checked each record alone. It gave a stamp that was 10 s out as sound, from an archive that held six accusations of its issuer. After two devices swapped names, it put one's stamp under the other's. Doubts were news for whoever asked, and the MQTT bridge did not.

@@ -89,7 +89,7 @@ def events(archive: str | os.PathLike[str], after: str | None = None, *, follow:
            news: bool = False) -> Generator[Row, None, None]:
     """The lines of `meshtime events`, with times as integers and `data` as bytes. Save each one's `cursor`.
 
-    One whose `kind` is `doubt` or `cleared` is a later verdict on the id under `event`, and has no `data`.
+    One whose `kind` is `doubt`, `cleared` or `caution` is a later verdict on the id under `event`, with no `data`.
     """
     options = [f"--after={after}"] * (after is not None) + ["--follow"] * follow + ["--news"] * news
     for line in lines_of("events", *options, "--", os.fspath(archive)):

@@ -124,10 +124,14 @@ class Archive {
   void drop_notes(DeviceId device) const;
   /// The archive's own signing key, which is made when first asked for. Not thread-safe.
   [[nodiscard]] KeyPair own_key() const;
+  /// As the constructor does `other`.
+  void use_roster(const RosterPtr& other);
+
+  /// How long a judge waits for another command that has the catalogue, before it throws archive::Busy.
+  std::optional<std::chrono::seconds> catalogue_patience;
 
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
-  void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();
   /// Shows what `take` gives, with the sources and seals as they were just before.

@@ -171,12 +171,23 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
   return batch;
 }
 
-std::optional<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers,
-                               const StampId& id) {
-  const auto entry = archive.volume(id.log.device).entry(id.log, id.seq);
-  if (!entry || id.index >= entry->stamps.size()) return std::nullopt;
+std::vector<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers,
+                             const std::vector<StampId>& ids) {
+  std::vector<Arrived> found;
   Verifier verifier(archive.roster());
-  return stamps_of(*entry, verifier, *archive.roster(), covers, id.index).at(0);
+  for (auto id = ids.begin(); id != ids.end();) {
+    const auto end = std::find_if(
+        id, ids.end(), [&](const StampId& each) { return each.log != id->log || each.seq != id->seq; });
+    const auto entry = archive.volume(id->log.device).entry(id->log, id->seq);
+    std::optional<std::size_t> only;
+    if (end - id == 1) only = id->index;
+    for (Arrived& each :
+         entry ? stamps_of(*entry, verifier, *archive.roster(), covers, only) : std::vector<Arrived>()) {
+      if (std::find(id, end, each.id) != end) found.push_back(std::move(each));
+    }
+    id = end;
+  }
+  return found;
 }
 
 void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& rival,

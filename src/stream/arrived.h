@@ -37,9 +37,9 @@ enum class Entries : std::uint8_t { all, with_keys };
 Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::size_t threads,
                  const inquiry::CoverBook& covers, Entries wanted = Entries::all);
 
-/// Absent unless the archive holds it.
-std::optional<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers,
-                               const StampId& id);
+/// Those that the archive holds. Stamps of one entry are best given together.
+std::vector<Arrived> look_up(const inquiry::Archive& archive, const inquiry::CoverBook& covers,
+                             const std::vector<StampId>& ids);
 
 /// Cautions an event if `rival`, another try of it, is proven earlier or is not in the archive.
 void heed_rival(const inquiry::Archive& archive, const inquiry::CoverBook& covers, const StampId& rival,

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include "host/os/workers.h"
+#include "inquiry/intake/readings.h"
 #include "inquiry/judge/last_stamps.h"
+#include "inquiry/order.h"
 
 namespace meshtime::stream {
 namespace {
@@ -40,11 +42,16 @@ std::map<StampId, bool> doubted_of(DeviceId device, const Verdicts& verdicts, co
   return doubted;
 }
 
-std::set<StampId> last_stamps_of(DeviceId device, const Verdicts& verdicts, const Archive& archive) {
-  std::set<StampId> ids;
+/// `reached` is how far gateways have fed the archive, if any do.
+std::map<StampId, bool> last_stamps_of(DeviceId device, const Verdicts& verdicts, const Archive& archive,
+                                       std::optional<MeshTime> reached) {
+  std::map<StampId, bool> ids;
   const auto take = [&](const Entry& entry) {
-    for (std::size_t index = 0; index < entry.stamps.size(); ++index)
-      ids.insert({entry.log, entry.seq, index});
+    for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
+      const auto when = rough_interval(entry.stamps[index].answer);
+      ids.emplace(StampId{entry.log, entry.seq, index},
+                  !reached || !when || when->latest < *reached - kLastStampsSettle);
+    }
   };
   for (const Finding& finding : verdicts.dossier().findings()) {
     if (is_of_last_stamps(finding))
@@ -68,10 +75,12 @@ Docket::Docket(const Archive& archive, std::size_t threads) {
     shares[job] = doubted_of(device, *devices_.at(device), judge);
   });
   for (std::map<StampId, bool>& share : shares) doubted_.merge(share);
+  std::optional<MeshTime> reached;
+  for (const auto& [gateway, time] : reach_of(archive))
+    reached = std::max({reached, {time}, {judge.flags().reached()}});
   for (const auto& [device, verdicts] : devices_)
-    last_stamps_.merge(last_stamps_of(device, *verdicts, archive));
+    last_stamps_.merge(last_stamps_of(device, *verdicts, archive, reached));
   count_ = archive.snapshot()->cursor().count;
-  roster_head_ = archive.roster()->head();
   flags_ = judge.flags();
 }
 
@@ -90,10 +99,9 @@ void Docket::judge(Arrived& stamp, const RosterPtr& newest) {
     stamp.verdict.add(fmt::format("{}: {}", name(charge->kind), charge->detail), casts_doubt(charge->kind));
 }
 
-std::optional<StampId> Docket::earlier_try(const StampId& id) const {
+const Tries* Docket::tries_of(const StampId& id) const {
   const auto found = devices_.find(id.log.device);
-  const Tries* tries = found != devices_.end() ? found->second->tries().of(id) : nullptr;
-  return tries != nullptr && tries->first != id ? std::optional(tries->first) : std::nullopt;
+  return found != devices_.end() ? found->second->tries().of(id) : nullptr;
 }
 
 }  // namespace meshtime::stream

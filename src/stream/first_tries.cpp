@@ -182,6 +182,7 @@ OtherTries FirstTries::take(const Batch& batch, const fs::path& folder) {
 }
 
 OtherTries FirstTries::take(const Batch& batch) {
+  taken_to_ = batch.end;
   if (!has_keys(batch) && batch.start.count / kNoteEvery == batch.end.count / kNoteEvery) return {};
   OtherTries others;
   try {

@@ -21,13 +21,17 @@ class FirstTries {
  public:
   /// The archive must outlive it.
   FirstTries(const inquiry::Archive& archive, archive::Cursor start, std::size_t threads)
-      : archive_(archive), threads_(threads), unkeyed_from_(start) {}
+      : archive_(archive), threads_(threads), taken_to_(start), unkeyed_from_(start) {}
   ~FirstTries();
   FirstTries(const FirstTries&) = delete;
   FirstTries& operator=(const FirstTries&) = delete;
 
   /// Takes each batch from `start` on.
   OtherTries take(const Batch& batch);
+  /// The same, of stamps that have been in a batch.
+  OtherTries recall(const std::vector<Arrived>& stamps) {
+    return take({.stamps = stamps, .start = taken_to_, .end = taken_to_});
+  }
 
  private:
   OtherTries take(const Batch& batch, const std::filesystem::path& folder);
@@ -35,6 +39,7 @@ class FirstTries {
 
   const inquiry::Archive& archive_;
   std::size_t threads_;
+  archive::Cursor taken_to_;
   archive::Cursor unkeyed_from_;  ///< No stamp that it has taken since then has a key.
   archive::Cursor looked_to_;     ///< How far it has itself sought rivals.
   std::filesystem::path own_folder_;

@@ -1,55 +1,63 @@
-// Which events a consumer has been told are in doubt. Its cursor carries a sum of them, so that it is told of
-// what has changed while it was away, and of nothing if nothing has.
+// What a consumer has been told against events. Its cursor carries a sum of that, so that it is told of what
+// has changed while it was away, and of nothing if nothing has.
 #pragma once
 
+#include <filesystem>
 #include <map>
-#include <set>
+#include <optional>
+#include <unordered_map>
+#include <vector>
 
-#include "common/base/codec.h"
-#include "common/base/text.h"
-#include "common/crypto/crypto.h"
 #include "device/record/ids.h"
 
 namespace meshtime::stream {
 
+/// In the archive's folder, or else in the user's cache.
+inline constexpr const char* kToldFile = "told";
+
+enum class Matter : std::uint8_t { doubt, last_stamp };
+
+struct Mark {
+  Matter matter = Matter::doubt;
+  StampId id;
+
+  friend auto operator<=>(const Mark&, const Mark&) = default;
+};
+
+/// A sum does not show what it is of. So each step from one sum to the next is noted in a file that all
+/// consumers share. It proves itself, as the steps must lead back to zero, and may be lost.
 class Told {
  public:
-  /// From the cursor of an earlier run. With none, the consumer wants no news of what stands at first.
-  explicit Told(std::optional<std::uint64_t> earlier_sum) : earlier_sum_(earlier_sum) {}
+  /// `sum` is from the cursor of an earlier run. It reads all the files, and adds to the first that it can.
+  Told(std::uint64_t sum, std::vector<std::filesystem::path> files);
 
   /// Zero for none.
-  [[nodiscard]] std::uint64_t sum() const { return earlier_sum_.value_or(0) ^ sum_; }
-  /// Each with the count of the arrival at which it was told.
-  [[nodiscard]] const std::map<StampId, std::uint64_t>& ids() const { return ids_; }
+  [[nodiscard]] std::uint64_t sum() const { return sum_; }
+  /// Each with the count of the arrival at which it was told, or zero.
+  [[nodiscard]] const std::map<Mark, std::uint64_t>& marks() const { return marks_; }
+  [[nodiscard]] bool has(const Mark& mark) const { return marks_.contains(mark); }
+  /// False while part of the earlier run's sum is of marks that no file names.
+  [[nodiscard]] bool is_known() const { return unknown_ == 0; }
 
-  void add(const StampId& id, std::uint64_t count) {
-    sum_ ^= ids_.emplace(id, count).second ? share_of(id) : 0;
-  }
-  void remove(const StampId& id) { sum_ ^= ids_.erase(id) > 0 ? share_of(id) : 0; }
-
-  /// Takes all the doubts that stand, once the consumer has all the events. The first time, those that this
-  /// run has not told count as told if they are the very ones that the earlier run did. So do the first few
-  /// of them, as they are told in order, and that run may have ended among them.
-  void take_over(const std::set<StampId>& standing) {
-    if (std::exchange(has_taken_over_, true)) return;
-    const std::optional<std::uint64_t> earlier = std::exchange(earlier_sum_, 0);
-    auto end = standing.begin();
-    std::uint64_t sum = 0;
-    for (; end != standing.end() && sum != earlier; ++end) sum ^= ids_.contains(*end) ? 0 : share_of(*end);
-    if (earlier.value_or(sum) != sum) return;
-    for (auto each = standing.begin(); each != end; ++each) add(*each, 0);
-  }
+  /// Returns whether that is a change.
+  bool set(const Mark& mark, bool stands, std::uint64_t count = 0);
+  /// Takes the unknown part to be the first few of these, if their sum fits, and otherwise forgets it and
+  /// returns false.
+  bool identify(const std::vector<Mark>& standing);
+  /// Call it before any cursor with a new sum is given out.
+  void save();
 
  private:
-  static std::uint64_t share_of(const StampId& id) {
-    const Digest digest = sha256(bytes_of(to_string(id)));
-    return Reader(digest).word<std::uint64_t>();
-  }
+  void load();
+  void step(const Mark& mark);
 
-  std::optional<std::uint64_t> earlier_sum_;
-  bool has_taken_over_ = false;
-  std::uint64_t sum_ = 0;
-  std::map<StampId, std::uint64_t> ids_;
+  std::vector<std::filesystem::path> files_;
+  std::uint64_t sum_;
+  std::uint64_t unknown_;
+  std::map<Mark, std::uint64_t> marks_;
+  bool is_loaded_ = false;
+  std::unordered_map<std::uint64_t, Mark> steps_;  ///< The mark by which each sum was first reached.
+  std::string unsaved_;
 };
 
 }  // namespace meshtime::stream

@@ -6,6 +6,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -29,14 +31,6 @@ constexpr int kCommitShare = 20;
 constexpr const char* kSettings = "PRAGMA synchronous=NORMAL; PRAGMA temp_store=MEMORY";
 /// It holds a generation. A question reads most pages once, and would only pay for the memory.
 constexpr const char* kCacheForUpdates = "PRAGMA cache_size=-200000";
-
-fs::path cache_folder() {
-  // NOLINTBEGIN(concurrency-mt-unsafe): nothing sets them.
-  if (const char* cache = std::getenv("XDG_CACHE_HOME"); cache != nullptr && *cache == '/') return cache;
-  const char* home = std::getenv("HOME");
-  // NOLINTEND(concurrency-mt-unsafe)
-  return home != nullptr && *home == '/' ? fs::path(home) / ".cache" : fs::path();
-}
 
 /// Of the roster's updates that can change what is found about any device's earlier entries.
 std::string digest_of_rules(const Roster& roster) {
@@ -83,6 +77,15 @@ std::string terms_of(const Archive& archive) {
 
 }  // namespace
 
+fs::path cache_folder() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): nothing sets them.
+  if (const char* cache = std::getenv("XDG_CACHE_HOME"); cache != nullptr && *cache == '/')
+    return fs::path(cache) / "meshtime";
+  const char* home = std::getenv("HOME");
+  // NOLINTEND(concurrency-mt-unsafe)
+  return home != nullptr && *home == '/' ? fs::path(home) / ".cache/meshtime" : fs::path();
+}
+
 std::string stamp_of_files(const std::vector<fs::path>& files) {
   std::string stamp;
   for (const fs::path& file : files) {
@@ -95,9 +98,8 @@ std::string stamp_of_files(const std::vector<fs::path>& files) {
 }
 
 std::unique_ptr<MemoFile> MemoFile::of(const Archive& archive, const char* ending, const char* tables) {
-  const fs::path cache = cache_folder();
-  if (!archive.is_large() || cache.empty()) return nullptr;
-  const fs::path folder = cache / "meshtime";
+  const fs::path folder = cache_folder();
+  if (!archive.is_large() || folder.empty()) return nullptr;
   std::error_code none;
   if (fs::create_directories(folder, none)) fs::permissions(folder, fs::perms::owner_all, none);
   const fs::path path =
@@ -182,8 +184,13 @@ std::vector<MemoFile::Values> MemoFile::run(const char* sql, const Values& argum
 }
 
 bool MemoFile::lock(Lock how, std::size_t threads) {
-  while (flock(lock_.get(), how == Lock::shared ? LOCK_SH : LOCK_EX) != 0) {
-    if (errno != EINTR) throw_errno("cannot lock " + path_.string());
+  const auto patience = archive_.catalogue_patience;
+  const auto began = std::chrono::steady_clock::now();
+  while (flock(lock_.get(), (how == Lock::shared ? LOCK_SH : LOCK_EX) | (patience ? LOCK_NB : 0)) != 0) {
+    if (errno != EINTR && errno != EWOULDBLOCK) throw_errno("cannot lock " + path_.string());
+    if (patience && std::chrono::steady_clock::now() - began > *patience)
+      throw archive::Busy("another command of this user's keeps its catalogue locked");
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   was_ = {};
   try {

@@ -104,6 +104,9 @@ class MemoFile {
   std::map<const char*, sqlite3_stmt*> prepared_;
 };
 
+/// This user's, which may not exist yet. Empty if there is none.
+std::filesystem::path cache_folder();
+
 /// Differs once any of the files has been replaced or changed, even if its date was put back.
 std::string stamp_of_files(const std::vector<std::filesystem::path>& files);
 
