@@ -110,11 +110,11 @@ class ServerTest(GatewayTest):
 
 
 class BrowserTest(GatewayTest):
-    def open(self, width: int) -> Browser:
+    def open(self, width: int, height: int = 900) -> Browser:
         self.serve()
         page = self.enterContext(contextlib.closing(Browser()))
         page.call("/goog/cdp/execute", {"cmd": "Emulation.setDeviceMetricsOverride", "params": {
-            "width": width, "height": 900, "deviceScaleFactor": 1, "mobile": width < 600}})
+            "width": width, "height": height, "deviceScaleFactor": 1, "mobile": width < 600}})
         page.open(f"http://127.0.0.1:{self.port}/")
         page.wait_for("#link", "^Live")
         self.photograph(page, str(width))
@@ -155,6 +155,9 @@ class WeakSpotsTest(BrowserTest):
         self.assertEqual(page.run("return map.chosenSpot.lose_quorum.length"), 90)
         self.photograph(page, "chosen")
         self.check_that_it_fits(page, 1280)
+        page.run("showWeakSpots({weak_spots: Array.from({length: 9}, () => ({...map.chosenSpot, kind: 'fall'})), "
+                 "left_out: 0, notes: []}, map)")
+        self.assertRegex(self.print(page), r"9\. A fall")
         self.assertEqual(page.errors(), [])
 
 
@@ -328,6 +331,36 @@ class MapTest(BrowserTest):
         self.server.send_signal(signal.SIGCONT)
         until(lambda: page.run("return document.title") == "1 new alarm! The mine, from post-0", "news")
 
+    def test_every_sensor_that_shares_a_label_is_shown_or_named(self) -> None:
+        self.raise_alarms(b"2\tmethane\tCH4 5.4%", *(b"%d\tmethane\tCH4 1.0%%" % each for each in range(3, 7)))
+        page = self.open(1280, 800)
+        self.assertRegex(page.text("#alarms"), "methane from post-2 [^%]*CH4 5.4%")
+        page.run("scrollTo(0, document.body.scrollHeight)")
+        page.wait_for("#pinned", "methane from post-2 [^%]* s ago CH4 5.4%", 20)
+        self.raise_alarms(*(b"%d\tmethane\tCH4 1.0%%" % each for each in range(100, 150)))
+        page.wait_for("#pinned", r"^50 new.*And 40 more new, from .*post-100.* and 32 more devices", 20)
+        named = set(re.findall(r"post-(\d+)", page.text("#alarm-box")))
+        self.assertEqual(named, set(map(str, range(100, 150))))
+        self.assertEqual(page.run(r"return readingText('CO\\x0945 \\x5c \\x5cx0a\\x0a')"), "CO\t45 \\ \\x5cx0a")
+
+    def test_on_a_small_screen_only_what_was_in_view_is_marked_and_the_bar_names_the_device(self) -> None:
+        self.raise_alarms(*(b"%d\tkind-%d\t%s" % (each, each, b"long reading " * 19) for each in range(5)))
+        page = self.open(360, 560)
+        whole = page.run("return [...document.querySelectorAll('#alarms > p')].filter("
+                         "(row) => row.getBoundingClientRect().bottom <= innerHeight).length")
+        page.tap("#seen")
+        self.assertEqual((0 < whole < 4, page.text("#alarm-count")), (True, f"{5 - whole} new alarms"))
+        page.run("scrollTo(0, document.body.scrollHeight)")
+        page.wait_for("#pinned", r"from post-\d \(.*Go to the list", 20)
+        self.photograph(page, "small-pinned")
+        self.assertEqual(len(set(re.findall(r"post-\d", page.text("#pinned")))), 5 - whole)
+        self.assertEqual(page.run("return [...document.querySelector('#devices table').rows[1].cells].filter("
+                                  "(cell) => cell.offsetWidth).length"), 13)
+        page.run("document.querySelector('#devices').scrollIntoView()")
+        self.photograph(page, "small-devices")
+        page.click("#pinned")
+        self.assertEqual((page.run("return scrollY"), page.errors()), (0, []))
+
     def test_a_second_tab_learns_which_alarms_were_seen(self) -> None:
         self.raise_alarms(b"1850\tmethane\tCH4 2.1%")
         page = self.open(1280)
@@ -340,8 +373,10 @@ class MapTest(BrowserTest):
         self.raise_alarms(b"5\t%s\t%s" % (b"x" * 64, b"y" * 256),
                           *(b"%d\tmethane\tCH4 2.1%%" % device for device in range(1820, 1870, 10)))
         page = self.open(360)
+        below = page.run("return [...document.querySelectorAll('#alarms > p')].filter("
+                         "(row) => row.getBoundingClientRect().bottom > innerHeight).length")
         page.tap("#seen")
-        self.assertEqual(page.text("#alarm-count"), "2 new alarms")
+        self.assertRegex(page.text("#alarm-count"), f"^{below} new alarm" if below else "^Alarms in the last day: 6")
         self.check_that_it_fits(page, 360)
         page.tap("#map")
         self.photograph(page, "360-map")

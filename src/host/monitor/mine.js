@@ -21,9 +21,8 @@ const FIRST_ROWS = {
 const rowsShown = {...FIRST_ROWS};
 const FIRST_NAMES = 6;
 const FIRST_PLACES = 3;
-/** The share of the screen that the pinned alarms' readings may cover. */
-const MOST_PINNED = 0.4;
-const MOST_PINNED_LINES = 10;
+/** So many devices' new alarms are listed without asking. */
+const FIRST_RINGING = 30;
 const SETTLING_MS = 120000;
 /** @type {Set<string>} The findings whose devices are all named. */
 const opened = new Set();
@@ -38,9 +37,7 @@ let sinceMine = stopwatch();
 let sinceAlarms = stopwatch();
 /** @type {WeakMap<Alarm, () => number>} For those that the gateway no longer lists. */
 const sinceListed = new WeakMap();
-const READING_MS = 1000;
-/** When each new alarm on the screen came there. Nobody was reaching for the button as the page loaded. */
-let shownSince = new Map(alarms.map((each) => [each.id, -Infinity]));
+const readAlarms = new ReadAlarms();
 const seenAlarms = new SeenAlarms(showAlarms);
 const map = new MineMap(describeDevice);
 let printing = false;
@@ -221,34 +218,16 @@ function notLiveText() {
       (alarmsAreLive ? '' : ' A new alarm would not show.');
 }
 
-/**
- * Keeps in view whatever must not be missed: every label, and each one's newest reading, whole or not at all.
- * @param {string} heading
- * @param {Alarm[]} leading
- */
-function showPinned(heading, leading) {
-  const [pin, fresh] = [byId('pinned', HTMLElement), document.createElement('div')];
-  pin.hidden = !leading.length ||
-      byId('alarm-kinds', HTMLElement).getBoundingClientRect().top >=
-          byId('not-live', HTMLElement).offsetHeight;
-  if (pin.hidden) return;
-  add(fresh, 'p', heading);
-  for (const {label, name, place, data_shown: data} of leading.slice(0, MOST_PINNED_LINES)) {
-    const line = add(fresh, 'p');
-    add(line, 'bdi', label || 'Alarm');
-    add(line, 'bdi', ` from ${name}${place && ` (${place})`} `);
-    add(line, 'bdi', data ?? '');
-  }
-  morph(pin, fresh);
-  while (pin.children.length > 1 && pin.offsetHeight > MOST_PINNED * innerHeight) pin.lastChild?.remove();
+/** @param {Alarm} alarm */
+function ageOf(alarm) {
+  return alarm.age_s + (sinceListed.get(alarm)?.() ?? (alarmsAreLive ? 0 : sinceAlarms()));
 }
 
 function showAlarms() {
   const isSeen = (/** @type {Alarm} */ each) => seenAlarms.ids.has(each.id);
   const fresh = repeatsLast(alarms.filter((each) => !isSeen(each)));
   const labels = countKinds(fresh);
-  shownSince = new Map(fresh.slice(0, Math.max(rowsShown.alarms, labels.size))
-                           .map(({id}) => [id, shownSince.get(id) ?? performance.now()]));
+  const leading = Math.max(labels.size, Math.min(countSources(fresh), FIRST_RINGING));
   const count = fresh.length ?
       `${fresh.length} new alarm${fresh.length > 1 ? 's' : ''}` :
       `Alarms in the last day: ${alarms.length || (knowsAlarms ? 'none' : 'unknown')}`;
@@ -264,13 +243,13 @@ function showAlarms() {
   byId('seen', HTMLButtonElement).hidden = fresh.length === 0;
   /** @type {(parent: HTMLElement, first: Alarm[]) => void} */
   const fill = (parent, first) => {
-    for (const each of first) {
-      const since = sinceListed.get(each)?.() ?? (alarmsAreLive ? 0 : sinceAlarms());
-      addAlarm(parent, each, each.age_s + since, isSeen(each), () => map.goTo(each.device));
-    }
+    for (const each of first) addAlarm(parent, each, ageOf(each), isSeen(each), () => map.goTo(each.device));
   };
-  const rest = showList('alarms', [...fresh, ...alarms.filter(isSeen)], fill, fresh.length, labels.size);
-  showPinned(`${count}: ${kinds}`, fresh.slice(0, Math.max(FIRST_ROWS.alarms, labels.size)));
+  const all = [...fresh, ...alarms.filter(isSeen)];
+  const rest = showList('alarms', all, fill, fresh.length, leading);
+  say('unlisted-new', moreText(fresh.slice(all.length - rest), Infinity));
+  showPinned(`${count}: ${kinds}`, fresh, Math.max(FIRST_ROWS.alarms, leading), ageOf);
+  readAlarms.look();
   say('unlisted-alarms', rest ? `And ${show(rest)} that were marked as seen.` : '');
   if (String(fresh.map((each) => each.id)) === String(map.alarms.map((each) => each.id))) return;
   map.alarms = fresh;
@@ -333,9 +312,8 @@ function showMine() {
 showMine();
 followWeakSpots(map);
 byId('seen', HTMLButtonElement).onclick = () => {
-  // Only those that could be read have been seen.
-  const shown = [...shownSince].filter(([, at]) => performance.now() - at >= READING_MS).map(([id]) => id);
-  seenAlarms.mark(alarms.filter((each) => seenAlarms.ids.has(each.id) || shown.includes(each.id)));
+  const read = readAlarms.ids();
+  seenAlarms.mark(alarms.filter(({id}) => seenAlarms.ids.has(id) || read.has(id)));
   showAlarms();
 };
 followAlarms((latest) => {
@@ -350,7 +328,10 @@ followAlarms((latest) => {
   }
   showAlarms();
 });
-addEventListener('scroll', showAlarms);
+addEventListener('scroll', () => {
+  readAlarms.keep();
+  showAlarms();
+});
 function search() {
   Object.assign(rowsShown, FIRST_ROWS);
   showLists();

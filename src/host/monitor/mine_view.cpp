@@ -561,16 +561,22 @@ class Judge {
 
   /// The map shows a fall once those beyond it have missed one report. They are silent only after two.
   void judge_falls() {
-    if (!mine_.findings.empty() || mine_.unheard == 0 || find_falls(mine_).empty()) return;
+    if (mine_.unheard == 0) return;
+    std::set<std::string_view> named;
+    for (const Finding& finding : mine_.findings)
+      named.insert(finding.devices.begin(), finding.devices.end());
+    std::vector<std::string> missing;
+    for (const DeviceView& view : mine_.devices) {
+      if (view.current() == nullptr && !named.contains(view.name)) missing.push_back(view.name);
+    }
+    if (missing.empty() || find_falls(mine_).empty()) return;
     clauses_.push_back(
         fmt::format("links have broken as in a fall, and {} of {} devices have missed a report",
-                    mine_.unheard, mine_.devices.size()));
+                    missing.size(), mine_.devices.size()));
     Finding& finding = find("late", {}, "these have missed a report, and links have broken as in a fall",
                             "see the map; within a minute they report or are called silent");
     finding.alarm = false;
-    for (const DeviceView& view : mine_.devices) {
-      if (view.current() == nullptr) finding.devices.push_back(view.name);
-    }
+    finding.devices = std::move(missing);
     std::ranges::sort(finding.devices, by_name);
   }
 

@@ -410,6 +410,16 @@ TEST_F(MineViewTest, AMineIsNotHealthyWhileThoseBeyondAFallAreYetToBeCalledSilen
   EXPECT_EQ(view().verdict(), "Unknown");
 }
 
+TEST_F(MineViewTest, TheMissingAreNamedBesideAnotherFinding) {
+  report.devices[2].age = report.devices[3].age = 60 * kSecond;
+  report.devices[1].health.lost = {2, 3};
+  report.devices[4].health.battery = {Battery::Supply::low};
+  const MineView mine = view();
+  ASSERT_TRUE(mine.has("low_battery"));
+  EXPECT_EQ(mine.findings.back().kind, "late");
+  EXPECT_EQ(mine.findings.back().devices.size(), 2);
+}
+
 TEST_F(MineViewTest, TheCellThatRunsOutFirstIsChangedFirstAndAnUnknownOneSaysSo) {
   using enum Battery::Supply;
   report.devices[0].health.battery = {mains};

@@ -16,6 +16,7 @@ const FIRST_WEAK_SPOTS = 5;
 function showWeakSpots(found, onMap, all = false) {
   const list = byId('weak-spots', HTMLElement);
   const falls = found.weak_spots.filter((each) => each.kind === 'fall');
+  window.onbeforeprint = () => showWeakSpots(found, onMap, true);
   const hidden = all ? [] : falls.slice(FIRST_WEAK_SPOTS);
   list.replaceChildren();
   onMap.weakSpots = [];
