@@ -9,6 +9,7 @@ import json
 import math
 import subprocess
 import sys
+from typing import Any
 
 import meshtime
 
@@ -18,15 +19,26 @@ Clue = tuple[Place, Place, float, float]
 REACH_M, FINEST_M, MOST_CUBES = 2000, 0.005, 20_000
 
 
-def sensors_of(ids: list[str], roster: str) -> dict[str, Place]:
-    shown = subprocess.run(["meshtime", "--json", "roster", "show", roster], capture_output=True, check=False)
-    if shown.returncode != 0:
-        sys.exit(f"{roster} cannot be read as a roster")
-    places = {str(each["device"]): (each["x"], each["y"], each["z"]) for each in json.loads(shown.stdout)["devices"]
-              if each["x"] is not None}
-    if unplaced := [each for each in ids if each.split("-")[0] not in places]:
-        sys.exit(f"the roster has no coordinates for the device of {unplaced[0]}")
-    return {each: places[each.split("-")[0]] for each in ids}
+def ask(*words: str) -> Any:
+    said = json.loads(subprocess.run(["meshtime", "--json", *words], capture_output=True, check=False).stdout)
+    return sys.exit(said["error"]) if "exit_code" in said else said
+
+
+def sensors_of(ids: list[str], archive: str, roster: str) -> dict[str, Place]:
+    def place_of(device: int, *when: str) -> Place | None:
+        found = next(each for each in ask("roster", "show", roster, *when)["devices"] if each["device"] == device)
+        return None if found["x"] is None else (found["x"], found["y"], found["z"])
+
+    sensors = {}
+    for each in ids:
+        record = ask("verify", each, "--archive", archive, "--roster", roster)
+        if not (place := place_of(record["device"])):
+            sys.exit(f"the roster has no coordinates for the device of {each}")
+        if place_of(record["device"], f"--at-version={record['roster_version']}") in (place, None):
+            sensors[each] = place
+        else:
+            print(f"{each} is left out, as the roster has since moved its device", file=sys.stderr)
+    return sensors or sys.exit("every sensor has been moved")
 
 
 def clues_from(sensors: dict[str, Place], archive: str, roster: str, speed: float) -> list[Clue]:
@@ -61,7 +73,7 @@ def locate(sensors: list[Place], clues: list[Clue]) -> list[tuple[float, float]]
 
 
 def main(archive: str, roster: str, speed: str, *ids: str) -> None:
-    sensors = sensors_of(list(ids), roster)
+    sensors = sensors_of(list(ids), archive, roster)
     box = locate(list(sensors.values()), clues_from(sensors, archive, roster, float(speed)))
     if not box:
         sys.exit("no place fits: the speed is wrong, or these are not arrivals of one wave")

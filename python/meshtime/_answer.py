@@ -147,10 +147,9 @@ class Answer:
         return bool(lib.meshtime_surely_after_time(self._raw, _native.int64(other)))
 
     def __repr__(self) -> str:
-        time, interval = self.time_ns, self.interval
-        if time is None or interval is None:
+        if self.time_ns is None or (interval := self.interval) is None:
             return f"<unsynchronized: {self.reason}>"
-        shown = format_utc(time)
+        shown = format_utc(sum(interval) // 2)  # In a slew, `time_ns` may be at one edge.
         if not self.anchored or not shown.endswith("Z"):
             shown = shown.removesuffix("Z") + " (not UTC)"
         return f"<{self.status.name.lower()} {shown} +- {interval.half_width_ns} ns>"

@@ -32,6 +32,8 @@ class Comparison:
     with_trails_most_ns: int | None
     with_trails_rests_on: str | None
     """A narrower gap, if an archive's trails give one, and what it assumes. Trails can be forged after the event."""
+    cautions: tuple[str, str] = ("", "")
+    """What is held against each event. Show them."""
 
 
 def compare(first: Stamp | bytes | str, second: Stamp | bytes | str, *,
@@ -46,4 +48,5 @@ def compare(first: Stamp | bytes | str, second: Stamp | bytes | str, *,
         options = [f"--{name}={os.path.abspath(path)}" for name, path in (("archive", archive), ("roster", roster))
                    if path is not None]
         found = ask_command(["compare", *options, "--", *events], answered_by="order")
+    found["cautions"] = found["first"]["caution"], found["second"]["caution"]
     return Comparison(*(found[name] for name in Comparison.__dataclass_fields__))

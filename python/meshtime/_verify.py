@@ -37,14 +37,14 @@ def ask_command(words: list[str], answered_by: str = "") -> dict[str, Any]:
     done = subprocess.run([program(), "--json", *words], capture_output=True, check=False)
     found: dict[str, Any] = json.loads(done.stdout or "{}", object_hook=_with_integer_times)
     if done.returncode != 0 and answered_by not in found:
-        cause = found.get("error") or done.stderr.decode(errors="replace")
+        cause = found.get("error") or found.get("caution") or done.stderr.decode(errors="replace")
         raise NotVerified(cause) if done.returncode == 1 else BadInput(cause)
     return found
 
 
 def write_record(path: Path, record: Stamp | bytes, receipts: bytes = b"") -> str:
     if isinstance(record, Stamp):
-        return write_record(path, record.record, record.receipts)
+        return write_record(path, record.record, receipts or record.receipts)
     path.write_bytes(record)
     if receipts:
         Path(f"{path}.receipts").write_bytes(receipts)
@@ -55,7 +55,7 @@ def verify(record: Stamp | bytes, roster: str | os.PathLike[str], event: bytes |
            receipts: bytes = b"") -> dict[str, Any]:
     """What `meshtime verify --json` prints, with times as integers. Show its `caution`, if there is one.
 
-    `event` is the data that was stamped, to check that too. A Stamp brings its own receipts.
+    `event` is the data that was stamped, to check that too. A Stamp brings its own receipts, unless given others.
     """
     with tempfile.TemporaryDirectory(prefix="meshtime-") as folder:
         words = ["verify", write_record(Path(folder, "record"), record, receipts), "--roster", os.path.abspath(roster)]

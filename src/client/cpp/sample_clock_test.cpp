@@ -242,6 +242,13 @@ TEST(Timestamps, OneOfTheBootClockFromBeforeASuspendIsRefused) {
   }
 }
 
+TEST(Timestamps, OneFromBeforeARestartIsOfTheLastEraBeforeIt) {
+  Timestamps timestamps;
+  const Nanos taken = raw_now().ns;
+  for (const BootId boot : {1U, 2U}) (void)timestamps.place(CLOCK_MONOTONIC_RAW, taken, 0, {boot, 5});
+  EXPECT_EQ(timestamps.place(CLOCK_MONOTONIC_RAW, taken, 0, {3, taken + 1}).boot, 2);
+}
+
 TEST(WallSteps, NoReadingThatTheClockMayHaveGivenBeforeAStepIsPlaced) {
   WallSteps wall({100}, 1000);
   EXPECT_EQ(wall.place(1150, {200}, 1000), 150);

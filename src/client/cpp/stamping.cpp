@@ -133,9 +133,10 @@ class Batch {
 
 Outcome outcome_of(ipc::Stamped reply) {
   if (reply.error.empty()) return {Fate::issued, std::move(reply)};
-  if (reply.copies == ipc::Stamped::kArchived)
-    return {Fate::archived, {.error = std::move(reply.error), .id = std::move(reply.id)}};
-  return {reply.in_doubt ? Fate::unknown : Fate::refused, {.error = std::move(reply.error)}};
+  if (!reply.in_doubt && reply.copies != ipc::Stamped::kArchived)
+    return {Fate::refused, {.error = std::move(reply.error)}};
+  return {reply.copies == ipc::Stamped::kArchived ? Fate::archived : Fate::unknown,
+          {.error = std::move(reply.error), .id = std::move(reply.id)}};
 }
 
 std::array<std::uint8_t, 16> retry_key(std::string_view name, const Digest& digest) {

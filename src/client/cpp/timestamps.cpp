@@ -45,7 +45,9 @@ Span Timestamps::place(clockid_t clock, Nanos timestamp, Nanos error, Start pres
   if (timestamp < 0 || timestamp > Nanos{1} << 62U)
     throw BadInput("no clock of this host gave that timestamp");
   const std::lock_guard lock(mutex_);
-  if (present.origin > latest_.origin || latest_.boot == 0) earlier_ = std::exchange(latest_, present);
+  if (present.origin > latest_.origin) earlier_ = latest_;
+  // A new era has a new boot and the same origin.
+  if (present.origin >= latest_.origin || latest_.boot == 0) latest_ = present;
   Interval<RawTime> raw = on_raw_clock(clock, timestamp).widened(error + drift(error, kAnyCounterPpb));
   raw.latest = std::min(raw.latest, raw_now());
   if (raw.width() < 0) throw BadInput("that timestamp is in the future: is it of another clock?");

@@ -87,8 +87,8 @@ function countSources(alarms) {
  */
 function moreText(unshown, mostNames) {
   if (!unshown.length) return '';
-  const names =
-      [...new Set([...unshown].reverse().sort((one, other) => other.age_s - one.age_s).map(({name}) => name))];
+  const names = [...new Set(
+      [...unshown].reverse().sort((one, other) => other.age_s - one.age_s).map(({name}) => name))];
   return `And ${show(unshown.length)} more new, from ` +
       names.slice(0, mostNames).map((name) => `\u2068${name}\u2069`).join(', ') +
       (names.length > mostNames ? ` and ${show(names.length - mostNames)} more devices.` : '.');

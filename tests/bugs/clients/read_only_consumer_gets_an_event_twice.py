@@ -35,5 +35,5 @@ def case(folder: Path) -> None:
     mine.heal()
     assert second.id != first.id and mine.client(3).wait_delivered(second.id, 180)
     had += meshtime.events(view, had[-1]["cursor"])
-    alarms = [each["id"] for each in had if each["label"] == "gas alarm"]
+    alarms = [each["id"] for each in had if (each["kind"], each["label"]) == ("event", "gas alarm")]
     require(alarms == [first.id], f"one event came twice, with no warning: {alarms}")
