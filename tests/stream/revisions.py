@@ -32,8 +32,10 @@ def case(folder: Path) -> None:
         rows = {row["id"]: row["in_doubt"] == "1" for row in timeline(archive)}
         require(view == rows, f"{sum(view.get(each) != rows[each] for each in rows)} verdicts are not the timeline's")
 
-    stamps = mine.client(SENSOR).stamp_all([meshtime.Event.of(b"%d" % each) for each in range(STAMPS)], timeout_s=200)
-    until(lambda: len([*meshtime.events(archive)]) == STAMPS == len(stamps), "the stamps")
+    for batch in range(STAMPS // 500):
+        stamps = mine.client(SENSOR).stamp_all([meshtime.Event.of(b"%d" % (500 * batch + each)) for each in range(500)],
+                                               timeout_s=200)
+        assert all(mine.client(SENSOR).wait_delivered(each.id, 200) for each in stamps)
     consume()
     mine.stop(SENSOR)
     text("roster", "revoke", f"post-{SENSOR}", "--mine", mine.authority)
