@@ -1,4 +1,4 @@
-"""A C program stamps an alarm while the daemon's disk refuses writes. The daemon signs it, and answers in doubt with its id.
+"""A C program stamps an alarm while the disk refuses writes. The daemon signs it, and answers in doubt with its id.
 
 meshtime.h sets `id` "with MESHTIME_IN_DOUBT if it is known". With CONTROL=1 the disk works.
 """

@@ -50,8 +50,8 @@ def case(folder: Path) -> None:
         daemon.send_signal(signal.SIGINT)  # The second signal skips the hand-over.
     mine.stop(how=signal.SIGTERM)
     text("collect", folder / "archive", *mine.devices, "--roster", mine.roster)
-    done = run("env", f"PATH={BUILD / 'bin'}:{os.environ['PATH']}", sys.executable, SOURCE / "examples/locate_tremor.py",
-               folder / "archive", mine.roster, SPEED, *ids)
+    done = run("env", f"PATH={BUILD / 'bin'}:{os.environ['PATH']}", sys.executable,
+               SOURCE / "examples/locate_tremor.py", folder / "archive", mine.roster, SPEED, *ids)
     print(done.stdout, done.stderr)
     assert done.returncode == 0 or not CONTROL, done.stderr
     box = [tuple(map(float, line.split()[1:4:2])) for line in done.stdout.splitlines()]
