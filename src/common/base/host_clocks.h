@@ -12,6 +12,9 @@ namespace meshtime {
 /// A host that says how far its calendar lags has seen that tick within this.
 inline constexpr Nanos kEdgeLasts = 6 * kSecond;
 
+/// A host finds an edge of its chip's tick every two seconds, and looks at that every second.
+inline constexpr Nanos kChipsReadWithin = 3 * kSecond;
+
 /// What a host's chips show of the clock against which an earlier start saved its instants.
 struct CalendarVerdict {
   /// This start's clock, less what that one would read had it run on. Absent if nothing is known to have run.
@@ -40,6 +43,8 @@ class CalendarWitness {
   [[nodiscard]] virtual bool has_lost_count() const { return false; }
   /// The calendar differs from the host's date, so nobody has set it from that.
   [[nodiscard]] virtual bool is_off_date() const { return false; }
+  /// It has read a leap that the calendar has yet to follow or pass over.
+  [[nodiscard]] virtual bool holds_a_leap() const { return false; }
   /// Gives each leap once.
   virtual std::optional<CalendarLeap> take_leap() { return std::nullopt; }
   /// If the host was `paused`, the calendar follows the chip, or the device is started again.

@@ -17,6 +17,7 @@ constexpr Nanos kEarlierWrite = 30 * kSecond;       // and how long their writes
 constexpr int kReadingsToDoubt = 3;  // A host can be held up between reading its counter and its calendar.
 // Bounds that held both sides of a wider one would put the next era ahead of true time.
 constexpr Nanos kWidestParting = kRecallGap;
+constexpr Nanos kPauseShownWithin = 30 * kSecond;
 constexpr Nanos kRetryAfter = 5 * kSecond;
 constexpr std::size_t kMostInDoubt = 8;
 constexpr Nanos kOffCourse = 5 * kMillisecond;
@@ -191,7 +192,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   wanted_ = on_disk_ = saved;
   leave_course(wanted_, on_disk_);
   restored_ = true;
-  if (saved.may_have_paused > 0) allow_for_pause(saved.may_have_paused, now);
+  if (saved.leap && saved.by_counter) allow_for_pause(saved.leap->by, now);
 }
 
 // The disk has instants against the calendar only while that is rated, and watched to its rating.
@@ -210,7 +211,12 @@ void DurableState::on_rules(const MineRules& rules) {
   dirty_ = dirty_ || wanted_.recall || wanted_.undertaking;
 }
 
-void DurableState::on_clock_fault(Counter now) {
+void DurableState::on_clock_fault(Counter now, bool explained) {
+  if (explained || (before_fault_ && std::abs(now - before_fault_->at) > kPauseShownWithin))
+    before_fault_.reset();
+  if (!explained && clocks_.calendar.witness != nullptr && has_instants(wanted_))
+    before_fault_ = {now, wanted_, on_disk_};
+  pause_open_ = false;
   wanted_.recall_in_doubt = wanted_.recall_in_doubt || remembered_;
   on_parting(std::nullopt, now);
 }
@@ -235,8 +241,24 @@ void DurableState::on_parting(std::optional<Slip> slip, Counter now) {
 void DurableState::allow_for_pause(Nanos length, Counter now) {
   const Nanos most = length + length / 1000 + calendar_tick();
   if (most > kMaxCounter / 16) return on_parting(std::nullopt, now);
+  if (const auto before = std::exchange(before_fault_, std::nullopt);
+      before && now - before->at <= kPauseShownWithin) {
+    for (const auto& [saved, was] : {std::pair(&wanted_, &before->wanted), {&on_disk_, &before->on_disk}}) {
+      saved->recall = was->recall;
+      saved->recall_in_doubt = was->recall_in_doubt;
+      saved->undertaking = was->undertaking;
+    }
+  }
+  pause_open_ = true;
   on_parting(Slip{.behind = most}, now);
   for (Saved* saved : {&wanted_, &on_disk_}) saved->pause_allowed += saved->recall ? most : 0;
+}
+
+std::optional<Mark> DurableState::if_never_paused() const {
+  const auto& recall = wanted_.recall;
+  if (!recall || !recall->at) return std::nullopt;
+  if (pause_open_) return Mark{*recall->at, {recall->guess, recall->guess}};
+  return wanted_.by_counter && !wanted_.rebooted_since && !remembered_ ? carried() : std::nullopt;
 }
 
 DurableState::Step DurableState::on_calendar(CalendarTime zero, Counter now) {
@@ -342,6 +364,8 @@ void DurableState::remember(const Recall& recall) {
   wanted_.by_counter = false;
   wanted_.recall_is_brisk = true;
   wanted_.pause_allowed = 0;
+  pause_open_ = pause_open_ && recall.bounds.width() > kOffCourse;
+  before_fault_.reset();
   wanted_.recall_in_doubt = wanted_.rebooted_since = wanted_.ceiling_is_rough = false;
   counter_strayed_ = false;
   drifted_at_recall_ = drifted_;
@@ -433,6 +457,11 @@ DurableState::Security DurableState::secure_seating(std::uint32_t seating) {
 
 std::optional<Bytes> DurableState::poll(Counter now) {
   if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
+  // If the fault was a pause, the next start times that by the instants which this write would drop.
+  if (before_fault_ && times_pauses() &&
+      (std::abs(now - before_fault_->at) <= kChipsReadWithin + kSecond ||
+       clocks_.calendar.witness->holds_a_leap()))
+    return std::nullopt;
   dirty_ = false;
   ensure(wanted_.era == on_disk_.era && wanted_.seating >= on_disk_.seating, "a saved seating never falls");
   if (const CalendarWitness* witness = clocks_.calendar.witness) chips_written_ = witness->edition();
@@ -442,7 +471,10 @@ std::optional<Bytes> DurableState::poll(Counter now) {
   asked_at_ = now;
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)
     perhaps_on_disk_.push_back(wanted_);
-  if (!zero_written_) return encode_saved(wanted_, {}, clocks_);
+  if (!zero_written_) {
+    const bool watched = clocks_.calendar.witness != nullptr;
+    return encode_saved(wanted_, {}, clocks_, {}, watched ? std::optional(latest_zero_) : std::nullopt);
+  }
   return encode_saved(wanted_, zero_written_->earliest, clocks_, zero_written_->width());
 }
 

@@ -6,12 +6,8 @@
 namespace meshtime {
 namespace {
 
-/// A host finds an edge of its chip's tick every two seconds, and looks at that every second.
-constexpr Nanos kChipsReadWithin = 3 * kSecond;
 /// A chip that is set from the date moves by its own error too.
 constexpr Nanos kLeapsDiffer = 2 * kSecond;
-/// Longer than an anchor may take to poll.
-constexpr Nanos kFeedsSpeakWithin = 40 * kSecond;
 
 }  // namespace
 

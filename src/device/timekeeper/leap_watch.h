@@ -10,6 +10,9 @@
 
 namespace meshtime {
 
+/// Longer than an anchor may take to poll.
+inline constexpr Nanos kFeedsSpeakWithin = 40 * kSecond;
+
 class LeapWatch {
  public:
   LeapWatch(const MineRules& rules, bool has_chip)
@@ -28,6 +31,9 @@ class LeapWatch {
   std::optional<Ruling> review(const Neighbourhood& neighbourhood, Nanos truth_silence, Counter now);
   /// Links or feeds have shown a fault by themselves. Gives any leap that awaited a ruling.
   std::optional<CalendarLeap> on_clock_fault();
+  [[nodiscard]] bool has_chip() const { return has_chip_; }
+  [[nodiscard]] bool has_leapt() const { return own_.has_value(); }
+  [[nodiscard]] bool awaits_ruling() const { return own_ && !own_->ruled; }
   /// What to tell neighbours: its leap, or 0 if another has told of one that its own chip does not show.
   [[nodiscard]] std::optional<BeaconExtra> extra(Counter now) const;
 

@@ -21,8 +21,8 @@ struct Chip : CalendarWitness {
 class Guests {
  public:
   /// The last few may have no chip.
-  Guests(std::uint64_t seed, DeviceId anchors, std::size_t chipless = 0)
-      : chips(5 + seed * 7 % 6),
+  Guests(std::uint64_t seed, DeviceId anchors, std::size_t chipless = 0, std::size_t size = 0)
+      : chips(size > 0 ? size : 5 + seed * 7 % 6),
         room(static_cast<DeviceId>(chips.size()), anchors, seed,
              {.calendar = seed % 2 == 0 ? CalendarKind::battery : CalendarKind::none}) {
     room.reach = 3;
@@ -50,6 +50,19 @@ class Guests {
       for (DeviceId device = 0; device < chips.size(); ++device)
         ASSERT_LT(room.answer(device).interval.value().width(), kMillisecond)
             << device << " after " << second;
+    }
+  }
+
+  /// Each interval that is given from now on holds a pause since `before`, and by the end all give one.
+  void expect_pause_held(Interval<MeshTime> before, Nanos began, Nanos pause, DeviceId among = ~0U) {
+    for (int second = 0; second < 150; ++second, room.run(kSecond)) {
+      const Nanos passed = room.now - began + pause;
+      for (DeviceId device = 0; device < std::min<std::size_t>(chips.size(), among); ++device) {
+        const auto now = room.answer(device).interval;
+        ASSERT_TRUE(now ? now->latest - before.earliest >= passed - drift(passed, kTimelinePpb)
+                        : second < 120 || among != ~0U)
+            << "device " << device << " after " << second << (now ? "" : " has no time");
+      }
     }
   }
 
@@ -100,6 +113,74 @@ TEST(LeapWatch, NeighboursWithNoChipExcludeNoPauseAndAllowForItToo) {
       }
     }
   }
+}
+
+TEST(LeapWatch, APauseThatThreeChipsShowReachesTheFarEndOfATunnel) {
+  for (const std::uint64_t seed : {1U, 2U, 3U, 5U}) {
+    SCOPED_TRACE(seed);
+    Guests mine(seed, 0, 11, 14);
+    const Nanos pause = static_cast<Nanos>(seed * seed) * 6 * kSecond;
+    const Interval<MeshTime> before = mine.room.answer(0).interval.value();
+    const Nanos began = mine.room.now;
+    mine.leap(3, pause, seed % 2 == 0 || seed == 5);
+    mine.room.run(20 * kSecond);
+    mine.expect_pause_held(before, began, pause);
+  }
+}
+
+TEST(LeapWatch, APauseThatWasFoundBehindACutIsToldAfterTheHeal) {
+  constexpr Nanos kPause = 20 * kSecond;
+  Guests mine(1, 0, 13, 16);
+  const Interval<MeshTime> before = mine.room.answer(0).interval.value();
+  const Nanos began = mine.room.now;
+  for (DeviceId device = 0; device < 3; ++device) mine.room.nodes[device].side = 1;
+  mine.leap(3, kPause, false);
+  mine.room.run(70 * kSecond);
+  for (DeviceId device = 0; device < 3; ++device) mine.room.nodes[device].side = 0;
+  mine.expect_pause_held(before, began, kPause, 3);
+  EXPECT_GT(mine.room.answer(15).interval.value().width(), kPause);
+}
+
+TEST(LeapWatch, ChipsThatWereSetBehindACutAreOutvotedAfterTheHeal) {
+  Guests mine(1, 0, 0, 16);
+  for (DeviceId device = 0; device < 3; ++device) mine.room.nodes[device].side = 1;
+  mine.room.run(10 * kSecond);
+  mine.leap(3, 20 * kSecond, true);
+  mine.room.run(70 * kSecond);
+  for (DeviceId device = 0; device < 3; ++device) mine.room.nodes[device].side = 0;
+  mine.room.run(90 * kSecond);
+  mine.expect_no_loss_of_time();
+}
+
+TEST(LeapWatch, PausesThatLinksShowToDifferAreAllowedForAllTheSame) {
+  constexpr Nanos kPause = 45 * kSecond;
+  for (const std::size_t chipless : {0U, 5U}) {
+    SCOPED_TRACE(chipless);
+    Guests mine(1, 0, chipless, 8);
+    const Interval<MeshTime> before = mine.room.answer(0).interval.value();
+    const Nanos began = mine.room.now;
+    for (DeviceId device = 0; device < 8; ++device)
+      mine.room.nodes[device].clock.at_pivot -= device * 10 * kMillisecond;
+    mine.leap(8 - chipless, kPause, false);
+    mine.room.run(15 * kSecond);
+    mine.expect_pause_held(before, began, kPause);
+  }
+}
+
+TEST(LeapWatch, FeedsThatReturnSettleAPauseThatWasAllowedFor) {
+  constexpr Nanos kPause = 8 * kSecond;
+  Guests mine(1, 2);
+  TestRoom& room = mine.room;
+  room.feeds = false;
+  room.run(45 * kSecond);
+  room.nodes[0].feed_ahead = room.nodes[1].feed_ahead = kPause;
+  mine.leap(mine.chips.size(), kPause, false);
+  room.run(60 * kSecond);
+  room.feeds = true;
+  room.run(150 * kSecond);
+  const Interval<MeshTime> now = room.answer(3).interval.value();
+  EXPECT_LT(now.width(), 300 * kMillisecond);
+  EXPECT_TRUE(now.widened(kMillisecond).contains({TestRoom::kEpoch + room.now + kPause}));
 }
 
 TEST(LeapWatch, ChipsThatAreSetCostNothingWhereFeedsOrOtherChipsExcludeAPause) {

@@ -22,7 +22,7 @@ enum Flag : unsigned {
   kHasExtras = 1024
 };
 /// A reader skips those that it does not know, so each must be safe to lose.
-enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips, kOverBy, kChipCourse };
+enum Extra : unsigned { kCalendarLag = 1, kPlace, kSeating, kChips, kOverBy, kChipCourse, kUnratedChip };
 enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 enum RecallFlag : unsigned { kHasGroup = 4, kHasPrediction = 8, kHasWholeGroup = 16, kHasSeam = 32 };
@@ -63,6 +63,7 @@ struct SavedClocks {
   };
   std::optional<Clock> calendar;
   std::optional<Clock> counter;
+  std::optional<Clock> unrated;
   ByteView chips;
 };
 
@@ -81,24 +82,28 @@ Carry carry_from(const SavedClocks& then, CalendarTime calendar_zero, const Host
     return carry_to(zero_now) ? carry_to(zero_now - zero_then) : std::nullopt;
   };
   const CalendarBase& base = clocks.calendar;
+  const bool counter_ran_on = then.counter && then.counter->name == clocks.counter.name;
+  // A chip needs no battery to show a pause.
+  const auto calendar = then.calendar || !counter_ran_on ? then.calendar : then.unrated;
   CalendarVerdict verdict;
-  if (then.calendar && then.calendar->name == base.name) verdict.ahead.emplace();
-  if (then.calendar && base.witness != nullptr)
-    verdict = base.witness->judge(then.calendar->name, then.chips);
+  if (calendar && calendar->name == base.name) verdict.ahead.emplace();
+  if (calendar && base.witness != nullptr) verdict = base.witness->judge(calendar->name, then.chips);
   Carry by_calendar;
-  if (then.calendar && verdict.ahead) {
+  if (calendar && verdict.ahead) {
     saved.chips_differ = verdict.ahead->half_width();
-    by_calendar = between(then.calendar->zero, calendar_zero.ns - base.shift - verdict.ahead->middle());
+    by_calendar = between(calendar->zero, calendar_zero.ns - base.shift - verdict.ahead->middle());
   }
   // A counter is far finer, and nobody can have set it. But it stands still while its host is paused.
-  if (then.counter && then.counter->name == clocks.counter.name) {
+  if (counter_ran_on) {
     const Carry by_counter = between(then.counter->zero, clocks.counter.origin);
     const Counter written = saved.recall ? saved.recall->at.value_or(Counter{}) : Counter{};
-    saved.may_have_paused = verdict.may_have_paused;
-    saved.by_counter =
-        saved.may_have_paused > 0 || !by_counter || !by_calendar || base.witness == nullptr ||
-        !base.witness->is_off_date() ||
-        *by_counter - *by_calendar <= base.tick + drift(written.ns + *by_counter, kTimelinePpb);
+    if (verdict.may_have_paused > 0) {
+      saved.leap = {verdict.may_have_paused, true};
+    } else if (by_counter && by_calendar && base.witness != nullptr && base.witness->is_off_date() &&
+               *by_counter - *by_calendar > base.tick + drift(written.ns + *by_counter, kTimelinePpb)) {
+      saved.leap = {*by_counter - *by_calendar + (then.calendar ? 0 : saved.chips_differ)};
+    }
+    saved.by_counter = !saved.leap || saved.leap->onto_date || !then.calendar;
     if (saved.by_counter) return by_counter;
   }
   saved.calendar_failed = then.calendar && !verdict.ahead && !verdict.pending && base.witness != nullptr;
@@ -204,7 +209,7 @@ void read_course(Reader& in, Saved& saved) {
 }
 
 Bytes extras_of(const Saved& saved, std::optional<CalendarTime> calendar_zero, std::optional<Nanos> lag,
-                const CalendarWitness* witness) {
+                std::optional<CalendarTime> unrated_zero, const CalendarBase& base) {
   Writer out;
   const auto add = [&](Extra kind, std::initializer_list<std::int64_t> fields) {
     Writer extra;
@@ -222,9 +227,16 @@ Bytes extras_of(const Saved& saved, std::optional<CalendarTime> calendar_zero, s
     out.varint(kChipCourse);
     out.sized(encode_course(saved, *saved.chip, *calendar_zero));
   }
-  if (witness != nullptr && calendar_zero) {
+  if (unrated_zero) {
+    Writer chip;
+    chip.word(base.name);
+    chip.zigzag(unrated_zero->ns - base.shift);
+    out.varint(kUnratedChip);
+    out.sized(chip.view());
+  }
+  if (base.witness != nullptr && (calendar_zero || unrated_zero)) {
     out.varint(kChips);
-    out.sized(witness->note());
+    out.sized(base.witness->note());
   }
   return out.take();
 }
@@ -240,6 +252,7 @@ bool read_extras(Reader in, Saved& saved, SavedClocks& clocks) {
     if (kind == kSeating) saved.seating = static_cast<std::uint32_t>(extra.varint(UINT32_MAX));
     if (kind == kOverBy && saved.undertaking) saved.undertaking->over_by = {extra.natural(kMaxTime)};
     if (kind == kChipCourse) read_course(extra, saved);
+    if (kind == kUnratedChip) clocks.unrated = {extra.word<std::uint64_t>(), extra.zigzag(kMaxTime)};
     if (kind == kChips) clocks.chips = extra.rest();
     if (!extra.ok()) in.fail();
   }
@@ -275,8 +288,8 @@ Saved read_version_1(Reader& in) {
 }  // namespace
 
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks,
-                   std::optional<Nanos> lag) {
-  const Bytes extras = extras_of(saved, calendar_zero, lag, clocks.calendar.witness);
+                   std::optional<Nanos> lag, std::optional<CalendarTime> unrated_zero) {
+  const Bytes extras = extras_of(saved, calendar_zero, lag, unrated_zero, clocks.calendar);
   Writer out;
   out.byte(kVersion);
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |

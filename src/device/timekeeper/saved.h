@@ -36,8 +36,10 @@ struct Saved {
   bool ceiling_is_older = false;  ///< It may be from before the last era.
   /// How far the reading of the calendar that they were saved against lagged then.
   std::optional<Nanos> calendar_lag;
-  Nanos chips_differ = 0;     ///< How far the host's chips may put them from where that calendar has.
-  Nanos may_have_paused = 0;  ///< Since they were saved, as in `CalendarVerdict`.
+  Nanos chips_differ = 0;  ///< How far the host's chips may put them from where that calendar has.
+  /// What the chip has gained since on a counter that ran on. Unless the instants came by the chip, that may
+  /// have been a pause.
+  std::optional<CalendarLeap> leap;
   /// So much of the recall's width is for a pause that may never have been. No time was given up there.
   Nanos pause_allowed = 0;
   bool calendar_failed = false;  ///< It will never be known to have run since.
@@ -45,9 +47,10 @@ struct Saved {
 };
 
 /// `calendar_zero` is the calendar's reading when this start's counter read 0, if it may be relied on. It is
-/// behind by up to `lag`, or else a tick.
+/// behind by up to `lag`, or else a tick. `unrated_zero` is the same of one that can only show a pause.
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero,
-                   const HostClocks& clocks = {}, std::optional<Nanos> lag = {});
+                   const HostClocks& clocks = {}, std::optional<Nanos> lag = {},
+                   std::optional<CalendarTime> unrated_zero = {});
 /// Instants come back on the counter that read 0 at `calendar_zero`: by a counter that ran on, or else by
 /// the calendar, taken at its word. Bytes that cannot be read count as a disk that has lost all but the fact
 /// that there was a time.

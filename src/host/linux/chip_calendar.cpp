@@ -17,6 +17,9 @@ constexpr Nanos kLongestUnread = 600 * kSecond;
 constexpr Nanos kRulesWithin = 20 * kSecond;
 /// A device that has ruled for a pause gives no time. It tells its neighbours and its journal before it ends.
 constexpr Nanos kTellsWithin = 2 * kSecond;
+/// A chip that leaps further is far more likely misread than paused, so it must keep to that for a while.
+constexpr Nanos kLongestLikelyPause = 86'400 * kSecond;
+constexpr Nanos kWildReadingLasts = 12 * kSecond;
 constexpr std::string_view kPaused = "the calendar's chip shows that the host was paused";
 
 /// The tie that it has kept, unless that has ceased to hold or could be much narrower.
@@ -24,6 +27,8 @@ Interval<Nanos> kept_or(const std::optional<Interval<Nanos>>& kept, Interval<Nan
   const Interval<Nanos> roomy = tie.widened(room);
   return kept && kept->holds(tie) && kept->width() <= 2 * roomy.width() ? *kept : roomy;
 }
+
+bool has_a_date(const ChipReading& chip, RawTime now) { return now.ns + chip.less_raw >= kEarliestChipDate; }
 
 /// That chip's last reading, if both are sound.
 const ChipReading* sound_before(const ChipReading& chip, RawTime now, const HostReading& last) {
@@ -44,7 +49,7 @@ ChipCalendar::ChipCalendar(const MineRules& rules, std::uint64_t run, HostReadin
   // A later roster may come to rely on a chip that this start did not wait for.
   const auto chip = std::ranges::find_if(host_.chips, [&](const ChipReading& each) {
     return relies_on_chips(rules) ? fault_of(each, host_.now).empty()
-                                  : host_.now.ns + each.less_raw >= kEarliestChipDate;
+                                  : has_a_date(each, host_.now);
   });
   base_ = {.name = run_, .follows_unnamed = last_.follows_unnamed, .witness = this};
   if (chip != host_.chips.end()) {
@@ -86,7 +91,8 @@ std::optional<CalendarLeap> ChipCalendar::leap_since(const HostReading& last) co
     const ChipReading* was = sound_before(chip, host_.now, last);
     if (was == nullptr) continue;
     const bool is_own = chip.name == base_.name;
-    const Nanos by = chip.less_raw - was->less_raw;
+    const auto fall = falls_.find(chip.name);
+    const Nanos by = chip.less_raw - (fall != falls_.end() ? fall->second.from : was->less_raw);
     const CalendarLeap leap{
         by, !is_off_date(chip.less_raw, by, is_own ? zone_ : zone_of(past_date(was->less_raw)))};
     if (is_own) return by > kSecond ? std::optional(leap) : std::nullopt;
@@ -95,9 +101,23 @@ std::optional<CalendarLeap> ChipCalendar::leap_since(const HostReading& last) co
   return found;
 }
 
+void ChipCalendar::note_falls(const HostReading& last) {
+  std::erase_if(falls_, [&](const auto& fall) { return host_.now - fall.second.at > kWildReadingLasts; });
+  for (const ChipReading& chip : host_.chips) {
+    const ChipReading* was = sound_before(chip, host_.now, last);
+    const Nanos by = was != nullptr ? chip.less_raw - was->less_raw : 0;
+    if (by > kSecond) falls_.erase(chip.name);
+    if (by < -kSecond && is_off_date(chip.less_raw, by, zone_of(past_date(was->less_raw))))
+      falls_.try_emplace(chip.name, Fall{host_.now, was->less_raw});
+  }
+}
+
 bool ChipCalendar::awaits_ruling(const HostReading& last) {
   const auto leap = leap_since(last);
   if (!leap) doubt_.reset();
+  const bool wild = leap && !leap->onto_date && leap->by > kLongestLikelyPause;
+  wild_since_ = wild ? std::optional(wild_since_.value_or(host_.now)) : std::nullopt;
+  if (wild_since_ && host_.now - *wild_since_ < kWildReadingLasts) return true;
   if (leap && !doubt_) {
     leap_ = leap;
     unruled_ += leap->onto_date ? leap->by : 0;
@@ -144,6 +164,7 @@ std::string_view ChipCalendar::take(const MineRules& rules, HostReading reading,
     host_ = std::move(last);
     return "";
   }
+  note_falls(last);
   const auto paused = doubt_ ? std::optional(doubt_->paused) : std::nullopt;
   doubt_.reset();
   const auto own = std::ranges::find(host_.chips, base_.name, &ChipReading::name);
@@ -188,17 +209,17 @@ Nanos ChipCalendar::leap_with_date(const ChipNote& then) const {
   if (then.run != run_ || !then.leads) return 0;
   const Nanos slack = kSecond + drift(host_.now.ns - (then.reading - then.leads->calendar), kTimelinePpb);
   Nanos leap = 0;
-  for (const auto& [name, tie] : ties()) {
+  for (const auto& [name, tie] : ties(true)) {
     if (const auto was = then.ties.find(name); was != then.ties.end() && was->second != kUntied)
       leap = std::max(leap, less_raw_ + tie.earliest - then.leads->calendar - was->second.earliest);
   }
   return std::min(leap, date_lead() - then.leads->date) > slack ? leap : 0;
 }
 
-ChipTies ChipCalendar::ties() const {
+ChipTies ChipCalendar::ties(bool for_a_pause) const {
   ChipTies ties;
   for (const ChipReading& chip : host_.chips) {
-    if (!fault_of(chip, host_.now).empty()) continue;
+    if (for_a_pause ? !has_a_date(chip, host_.now) : !fault_of(chip, host_.now).empty()) continue;
     const Nanos ahead = chip.less_raw - less_raw_;
     ties[chip.name] = chip.name == base_.name ? Interval<Nanos>{set_by_, set_by_}
                                               : Interval<Nanos>{ahead - lag(host_.now), ahead + chip.lag};
@@ -248,7 +269,7 @@ CalendarVerdict ChipCalendar::judge(std::uint64_t name, ByteView note) {
       zone_ = zone_of(was);
   }
   if (!last_.may_have_set || then->run == run_) then->date.reset();
-  const ChipNote now{run_, host_.now.ns + less_raw_, ties(), kept_date_};
+  const ChipNote now{run_, host_.now.ns + less_raw_, ties(then->run == run_), kept_date_};
   std::vector<std::uint64_t> failed;
   for (const ChipReading& chip : host_.chips) {
     // Within one run it can only show a pause, which one that was reset and set again would not.

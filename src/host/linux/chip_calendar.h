@@ -60,6 +60,7 @@ class ChipCalendar : public CalendarWitness {
   [[nodiscard]] std::uint32_t edition() const override { return edition_; }
   [[nodiscard]] bool has_lost_count() const override { return lost_count_; }
   [[nodiscard]] bool is_off_date() const override { return is_off_date(less_raw_ + set_by_, 0, zone_); }
+  [[nodiscard]] bool holds_a_leap() const override { return doubt_ || wild_since_; }
   std::optional<CalendarLeap> take_leap() override { return std::exchange(leap_, std::nullopt); }
   void rule_on_leap(bool paused) override;
   CalendarVerdict judge(std::uint64_t name, ByteView note) override;
@@ -68,6 +69,8 @@ class ChipCalendar : public CalendarWitness {
   [[nodiscard]] bool is_off_date(Nanos less_raw, Nanos leap, Nanos zone_was) const;
   /// Since that reading: of its own chip, or of any if that is not sound.
   [[nodiscard]] std::optional<CalendarLeap> leap_since(const HostReading& last) const;
+  /// Notes each chip that has fallen back from the date since that reading.
+  void note_falls(const HostReading& last);
   /// Tells the device of any leap. True if nothing can be made of this reading before it has ruled.
   bool awaits_ruling(const HostReading& last);
   /// Adds up what each has gained since that reading. 0 until that shows a pause.
@@ -77,8 +80,8 @@ class ChipCalendar : public CalendarWitness {
   /// How far the chips have leapt with the date since a note of this run, or 0. They may have been set from
   /// it, or have run on through a pause after which it was put right.
   [[nodiscard]] Nanos leap_with_date(const ChipNote& then) const;
-  /// Of the chips that are sound.
-  [[nodiscard]] ChipTies ties() const;
+  /// Of the chips that are sound. To show a pause, one need not yet have been seen to run.
+  [[nodiscard]] ChipTies ties(bool for_a_pause = false) const;
   void keep_ties();
   [[nodiscard]] ChipNote note_of_earlier_release(std::uint64_t name) const;
 
@@ -94,6 +97,12 @@ class ChipCalendar : public CalendarWitness {
     bool paused = true;  ///< Unless the device rules otherwise.
   };
   std::optional<Doubt> doubt_;
+  std::optional<RawTime> wild_since_;  ///< It has not yet told the device of that leap.
+  struct Fall {
+    RawTime at;
+    Nanos from = 0;
+  };
+  std::map<std::uint64_t, Fall> falls_;  ///< By chip. One that comes back has not leapt.
   ChipTies kept_ties_;
   std::optional<Interval<Nanos>> kept_date_;
   std::uint32_t edition_ = 0;

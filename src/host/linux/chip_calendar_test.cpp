@@ -263,5 +263,54 @@ TEST(ChipCalendar, AChipThatLeapsOffTheDateEndsTheStartUnlessThatIsRuledNoPauseO
   EXPECT_FALSE(after_a_leap(5 * kSecond, 0, std::nullopt, 2 * kSecond).restarts);
 }
 
+TEST(ChipCalendar, AWildReadingIsNoLeapUnlessTheChipKeepsToIt) {
+  constexpr Nanos kYear = 365 * 86'400 * kSecond;
+  const Outcome ahead = after_a_leap(kYear, 0, std::nullopt, 8 * kSecond);
+  EXPECT_FALSE(ahead.told || ahead.restarts);
+  const Outcome kept = after_a_leap(kYear, 0, std::nullopt);
+  EXPECT_TRUE(kept.told && kept.restarts);
+}
+
+TEST(ChipCalendar, AChipThatReadsBehindAndComesBackHasNotLeapt) {
+  for (const Nanos behind : {5 * kSecond, 5'000 * kSecond, 365 * 86'400 * kSecond}) {
+    const auto read = [&](Nanos second) {
+      const RawTime now{second * kSecond};
+      const Nanos less_raw = kToday - (second >= 20 && second < 26 ? behind : 0);
+      return HostReading{now, kToday + now.ns, {{7, "", true, true, less_raw, now, kLag}}};
+    };
+    ChipCalendar calendar(kRules, 1, read(0), {});
+    for (Nanos second = 1; second < 60; ++second) {
+      EXPECT_EQ(calendar.take(kRules, read(second), true), "");
+      EXPECT_FALSE(calendar.take_leap()) << behind << " after " << second;
+    }
+  }
+}
+
+TEST(ChipCalendar, AnUnratedChipShowsAPauseBetweenTwoStartsBeforeItIsSeenToRun) {
+  constexpr MineRules kUnrated{.ratings = kRules.ratings};
+  const auto recalled_after = [&](Nanos pause, Nanos date_leap) {
+    Bytes disk;
+    std::optional<Mark> mark;
+    for (const bool again : {false, true}) {
+      const RawTime now{again ? 100 * kSecond : 0};
+      const ChipReading chip{
+          7, "", true, true, kToday + (again ? pause : 0), again ? std::nullopt : std::optional(now), kLag};
+      ChipCalendar calendar(kUnrated, 1, {now, kToday + now.ns + (again ? date_leap : 0), {chip}}, {});
+      DurableState durable(kUnrated, {}, calendar.at(now), {calendar.base(), {1, now.ns}});
+      durable.restore(disk, {}, {});
+      mark = durable.carried();
+      durable.remember({Counter{}, {{kToday}, {kToday}}, {kToday}});
+      disk = durable.poll({}).value();
+    }
+    return mark.value().cone(Counter{}, kUnrated.ratings);
+  };
+  const MeshTime by_counter{kToday + 100 * kSecond};
+  EXPECT_LT(recalled_after(0, 0).width(), kSecond / 5);
+  for (const Nanos pause : {3 * kSecond, 20 * kSecond, 5'000 * kSecond}) {
+    for (const Nanos date_leap : {Nanos{0}, pause})
+      EXPECT_TRUE(recalled_after(pause, date_leap).holds({by_counter, by_counter + pause})) << pause;
+  }
+}
+
 }  // namespace
 }  // namespace meshtime

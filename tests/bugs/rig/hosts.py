@@ -142,16 +142,20 @@ class Guests(Site):
         return run(*self._inside(number), COMMAND, "--device", self.devices[number], *words)
 
     @contextlib.contextmanager
-    def frozen(self, numbers: Collection[int], clocks_too: bool = True) -> Iterator[None]:
-        """Once for each guest."""
+    def frozen(self, numbers: Collection[int], clocks_too: bool = True, apart_s: float = 0.002,
+               dates_put_right: bool = False) -> Iterator[None]:
+        """Once for each guest. A hypervisor stops one after another, so no two pauses are equal."""
         with contextlib.ExitStack() as stack:
+            began = {}
             for number in numbers:
                 stack.enter_context(self.paused(number))
-            began = time.time_ns()
+                began[number] = time.time_ns()
+                time.sleep(apart_s)
             yield
-            lost = time.time_ns() - began
-            for number in numbers if clocks_too else ():
-                self.set_clocks(number, began, lost)
+            ended = time.time_ns()
+            for number, since in began.items() if clocks_too else ():
+                since = since if apart_s else max(began.values())
+                self.set_clocks(number, since, ended - since, (ended - since) * dates_put_right)
 
     def timed_stamp(self, number: int, label: str) -> Any:
         """What `stamp` says, and the true time `asked` and `answered`."""

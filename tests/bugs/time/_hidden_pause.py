@@ -13,15 +13,9 @@ PAUSE_S = 20
 
 @contextlib.contextmanager
 def hidden_pause(mine: Guests) -> Iterator[None]:
-    with contextlib.ExitStack() as stack:
-        for number in mine.running:
-            stack.enter_context(mine.paused(number))
-        began = time.time_ns()
+    with mine.frozen(mine.running, dates_put_right=True):
         yield
         time.sleep(PAUSE_S)
-        lost = time.time_ns() - began
-        for number in mine.running:
-            mine.set_clocks(number, began, lost, ahead=lost)
 
 
 def require_a_true_gap(mine: Guests, number: int, before: Any) -> None:
