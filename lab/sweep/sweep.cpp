@@ -30,7 +30,8 @@ std::string_view complaint(const Answer& answer, GroupId largest, Nanos allowed,
 }
 
 /// A device has mended if it is sound in most of the last rounds.
-void check_tightness(const Trial& trial, const check::Index& index, Nanos from_ns,
+/// A vehicle is owed a time only among surveyed devices.
+void check_tightness(const Trial& trial, const check::Index& index, Nanos from_ns, bool all_surveyed,
                      std::vector<std::string>& failures) {
   const std::vector<check::Site>& sites = index.setup().sites;
   Nanos worst_limit = 0;
@@ -45,6 +46,7 @@ void check_tightness(const Trial& trial, const check::Index& index, Nanos from_n
   for (const check::Round& round : rounds) {
     const GroupId largest = check::largest_group(round);
     for (const check::Observation* seen : round.sound) {
+      if (sites[seen->device].vehicle && !all_surveyed) continue;
       const Answer& answer = seen->answer;
       const std::string_view wrong = complaint(answer, largest, allowed, long_slew);
       if (wrong.empty() || ++complaints[seen->device] != rounds.size() / 2 + 1) continue;
@@ -63,9 +65,9 @@ void check_tightness(const Trial& trial, const check::Index& index, Nanos from_n
         fmt::format("not_mended: {} of {} devices; {}", complaints.size(), sites.size(), example));
 }
 
-std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& index, Nanos from_ns) {
+std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& index, Nanos from_ns, bool all_surveyed) {
   std::vector<std::string> failures;
-  check_tightness(trial, index, from_ns, failures);
+  check_tightness(trial, index, from_ns, all_surveyed, failures);
   for (const check::StampRow& stamp : index.outcome().stamps) {
     // One asked at the very end may still be waiting for its copies.
     if (stamp.issued_ns || index.revoked(stamp.seen) || stamp.seen.true_ns < from_ns ||
@@ -104,7 +106,7 @@ TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
     }
     const check::Index index(run.outcome);
     const Nanos from_ns = (kStart + scenario.settle).ns;
-    result = {signs_of_harm(trial, index, from_ns),
+    result = {signs_of_harm(trial, index, from_ns, scenario.surveyed == 1),
               trial,
               calm_s,
               run.outcome.answers.size(),

@@ -137,6 +137,22 @@ TEST(Survey, ARulerThatKeepsJumpingIsNoSecondWitnessAgainstItsOwnClock) {
   }
 }
 
+TEST(Survey, BlamesItsOwnClockOnlyForAStepThatAllRulersButOneShow) {
+  const auto blames = [](std::array<Exact, 4> leaps) {
+    Outpost post({}, 1);
+    post.slack = 300 * kMicrosecond;
+    for (Nanos now = 430 * kSecond; now < 470 * kSecond; now += kSecond / 2)
+      post.hear(post.own.reading(now), post.sources.size());
+    for (std::size_t ruler = 0; ruler < leaps.size(); ++ruler) post.rulers[ruler].at_pivot += leaps[ruler];
+    post.hear(post.own.reading(470 * kSecond), post.sources.size());
+    return post.survey.blames_own_clock();
+  };
+  EXPECT_TRUE(blames({5e6L, 5e6L, 5e6L, 5e6L}));
+  EXPECT_TRUE(blames({5e6L, -9e6L, 5e6L, 5e6L}));
+  EXPECT_FALSE(blames({5e6L, 5e6L, 0, 0}));
+  EXPECT_FALSE(blames({5e6L, -9e6L, 0, 0}));
+}
+
 TEST(Survey, AVehicleOutvotesTwoLiarsThoughOneIsAMember) {
   Survey survey({.self = {9, 9}, .vehicle = true, .subject = kGroup, .charter = Charter{{{0, 0}}}},
                 3 * kSecond);

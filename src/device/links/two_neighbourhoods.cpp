@@ -15,14 +15,10 @@ std::vector<DeviceId> within_two_neighbourhoods(std::span<const DeviceId> device
     for (std::size_t d = 0; d < devices.size(); ++d) set[d] = test(devices[d]);
     return set;
   };
-  const Set unplaced = those([&](DeviceId device) {
-    const auto found = std::ranges::find(heard, device, &Placed::device);
-    return found == heard.end() || found->surveyed.empty();
-  });
   std::vector<Set> around;
-  Set most = unplaced;
+  Set most;
   for (const Placed& centre : heard) {
-    around.push_back(unplaced | those([&](DeviceId device) {
+    around.push_back(those([&](DeviceId device) {
                        return device == centre.device || std::ranges::binary_search(centre.surveyed, device);
                      }));
     for (const Set& other : around) {

@@ -14,8 +14,8 @@ struct Placed {
   std::span<const DeviceId> surveyed;  ///< As `Roster::links`.
 };
 
-/// The most of `devices` that the survey puts in the neighbourhoods of two of those `heard`, with any that it
-/// does not place. They keep their order.
+/// The most of `devices` that the survey puts in the neighbourhoods of two of those `heard`. They keep
+/// their order. Nothing that the devices say could prove as much, as all of them may be liars.
 std::vector<DeviceId> within_two_neighbourhoods(std::span<const DeviceId> devices,
                                                 std::span<const Placed> heard);
 

@@ -13,10 +13,17 @@ TEST(TwoNeighbourhoods, ACrossingJoinsItsArmsOnlyWhileItIsHeard) {
   std::vector<Placed> heard;
   heard.reserve(links.size());
   for (DeviceId device = 0; device < links.size(); ++device) heard.push_back({device, links[device]});
-  const Devices sources{1, 2, 4, 5, 6, 7};
+  const Devices sources{1, 2, 4, 5, 6};
   EXPECT_EQ(within_two_neighbourhoods(sources, heard), sources);
-  EXPECT_EQ(within_two_neighbourhoods(sources, std::span(heard).subspan(1)), (Devices{1, 2, 5, 6, 7}));
+  EXPECT_EQ(within_two_neighbourhoods(sources, std::span(heard).subspan(1)), (Devices{1, 2, 5, 6}));
   EXPECT_EQ(within_two_neighbourhoods(Devices{2, 4, 6}, std::span(heard).subspan(1)).size(), 2U);
+}
+
+TEST(TwoNeighbourhoods, ADeviceThatIsNotSurveyedIsANeighbourhoodOfItsOwn) {
+  const Devices together{1, 2, 3};
+  const std::vector<Placed> heard{{0, together}, {4, {}}, {5, {}}, {6, {}}};
+  EXPECT_EQ(within_two_neighbourhoods(Devices{0, 1, 2, 4, 5, 6}, heard), (Devices{0, 1, 2, 4}));
+  EXPECT_EQ(within_two_neighbourhoods(Devices{4, 5, 6}, std::span(heard).subspan(1)).size(), 2U);
 }
 
 }  // namespace

@@ -29,8 +29,9 @@ Reason why_no_lease(const Situation& situation, bool has_interval, bool beyond_f
   if (!situation.followed || situation.orphan_for) {
     if (situation.uptime < 8 * Pace(situation.rules()).period) return Reason::starting;
     const auto liars = static_cast<std::size_t>(situation.rules().tolerated_faults);
-    return situation.neighbourhood->count_sound(situation.now) <= liars ? Reason::too_few_neighbours
-                                                                        : Reason::no_survey;
+    const bool too_few = situation.neighbourhood->count_sound(situation.now) <= liars ||
+                         situation.neighbourhood->lacks_a_survey(situation.now);
+    return too_few ? Reason::too_few_neighbours : Reason::no_survey;
   }
   switch (situation.followed->summary.obstacle) {
     case Obstacle::too_few_voters:

@@ -41,6 +41,7 @@ struct KeeperReport {
   /// When a neighbour last contradicted its clock with no other there to bear it out. Either could be broken,
   /// so it fell silent, once its forecasts had run out.
   std::optional<Counter> clock_disputed_at;
+  bool unsurveyed = false;    ///< As `Neighbourhood::lacks_a_survey`.
   bool roster_lost = false;   ///< It has been in a later era or seating than its roster's.
   bool time_unsaved = false;  ///< Neither its own disk nor one nearby can save the time.
   bool feed_shared = false;   ///< Two feeds in reach, its own included, name one source.

@@ -56,6 +56,7 @@ class Site(Mine):
                  vehicles: dict[int, int] | None = None, **rest: Any) -> None:
         os.environ["XDG_CACHE_HOME"] = str(folder / "cache")
         self.vehicles, self.reach = vehicles or {}, reach
+        self.surveyed = False
         self.fixed = [number for number in range(size) if number not in self.vehicles]
         self.adjacent = list(adjacent or zip(self.fixed, self.fixed[1:]))
         super().__init__(folder, size, reach, **rest)
@@ -72,8 +73,13 @@ class Site(Mine):
             start = start.union(*(pair for pair in self.adjacent if start & set(pair)))
         return start
 
+    def owed_a_time(self) -> list[int]:
+        """A vehicle has none without a survey."""
+        return [number for number in self.running if self.surveyed or number not in self.vehicles]
+
     def survey(self) -> None:
         """Signs and installs the true links."""
+        self.surveyed = True
         for middle in map(set, self.adjacent) if self.reach % 2 else ({number} for number in self.fixed):
             text("roster", "survey", "--mine", self.authority,
                  *(f"--together=post-{number}" for number in self.within(middle, self.reach // 2)))

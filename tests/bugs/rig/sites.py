@@ -19,6 +19,7 @@ class Site(Mine):
     def __init__(self, folder: Path, size: int, reach: int = 3, *, vehicles: Collection[int] = (), ring: bool = False,
                  mortal: Collection[int] = (), **rest: Any) -> None:
         self.vehicles, self.ring, self.reach, self.mortal = set(vehicles), ring, reach, set(mortal)
+        self.surveyed = False
         self.fixed = [number for number in range(size) if number not in vehicles]
         rest["disks_mb"] = dict.fromkeys(mortal, 256) | rest.get("disks_mb", {})
         super().__init__(folder, size, reach, **rest)
@@ -37,8 +38,13 @@ class Site(Mine):
             return gap > 0
         return 0 < min(gap, len(self.fixed) - gap if self.ring else gap) <= self.reach
 
+    def owed_a_time(self) -> list[int]:
+        """A vehicle has none without a survey."""
+        return [number for number in self.running if self.surveyed or number not in self.vehicles]
+
     def survey(self) -> None:
         """Signs the true links."""
+        self.surveyed = True
         count = len(self.fixed)
         for first in range(count if self.ring else count - self.reach):
             text("roster", "survey", "--mine", self.authority,
