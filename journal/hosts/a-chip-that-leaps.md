@@ -2,6 +2,8 @@
 
 No host can tell a pause from a chip that was set or is faulty, but a neighbourhood mostly can. Devices now tell each other of a leap, and drop their bounds only if nothing excludes a pause. A pause behind a corrected date no longer gives false gaps, one wild chip no longer costs the time, and the journal puts the stamps around a pause in doubt.
 
+**Status:** a finding is now [passed on and kept](../time/keeping-a-pause.md), and unrated chips are saved too.
+
 ## Problem
 
 Version 0.6 ruled on each host alone: a chip that leapt onto the date had been set, and any other showed a pause.

@@ -376,7 +376,8 @@ class Saboteur {
   void meddle() { add_faulty("lie", "how = \"meddle\"\n"); }
 
   void scheme() {
-    const std::vector<std::string_view> ruses = ruse_names();
+    std::vector<std::string_view> ruses = ruse_names();
+    std::erase(ruses, "pull_members_apart");  // It takes two, in a datum that is parted between them.
     const std::string_view ruse = ruses[dice_.random().next() % ruses.size()];
     add_faulty("lie", fmt::format("how = \"found\"\nscheme = \"{}\"\n{}", ruse, shift()));
   }

@@ -83,6 +83,7 @@ enum class Ruse : std::uint8_t {
   outrank_the_rest,
   forge_a_bridge,
   feign_rivals,
+  pull_members_apart,
 };
 enum class DiskFate : std::uint8_t { kept, old, empty };
 

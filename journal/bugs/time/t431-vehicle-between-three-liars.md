@@ -1,6 +1,6 @@
 # T431: A vehicle between three liars
 
-Fixed where the mine has a true survey, and impossible elsewhere. Found by an independent tester of suspected faults (a model).
+Fixed: a vehicle takes only surveyed sources, and with none it has no time. Found by an independent tester of suspected faults (a model).
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A vehicle takes the third-best edge, which allows for [two liars](../../time/a-v
 ## Fix
 
 A vehicle combines only sources, and tellers of a line, that the survey puts in the neighbourhoods of two devices. Those two must be heard themselves: the dead device at the crossing is the surveyed neighbour of all three liars, and has no neighbourhood.
-A device that the survey does not place counts as before, so an unsurveyed mine loses nothing.
+A device that the survey does not place is a neighbourhood of its own. Until 0.8 any number of those counted, which left unsurveyed mines open.
 
 A vehicle no longer flags a source for disagreeing with the others. Fixed neighbours do that, and a vehicle still flags one whose timestamps contradict their own link.
 
@@ -28,13 +28,15 @@ A vehicle no longer flags a source for disagreeing with the others. Fixed neighb
 With no true survey, no rule can be right. Let a vehicle hear any k sound devices, and give a time. Now put k liars round it, no two of them in any fixed device's reach, and let them send the same frames with their claims shifted.
 They can name each other, and a survey says only who was a neighbour once. The vehicle gets frames that differ only by the shift, so it gives a shifted time. A vehicle that is always right has no time.
 
-So it needs some limit on the liars that it hears. These would also raise the limit, and were not built:
+So it answers `unsynchronized`, and `status` asks for a survey. That costs every vehicle its time in a mine that has none. It uses a reason that records already have, as gateways of 0.7 could read no new one. A survey that a fall has made untrue remains. No proof without a survey was found:
 
 | idea | why not |
 | --- | --- |
 | Only sources that name each other | It passes this script, whose liars do not think to |
+| Sources that are voters, of which few are faulty | That is assumed for the mine-wide interval alone, and a vehicle seldom hears three |
+| Neighbours' signed lists, chained back to the voters | It is a survey, made afresh by every vehicle |
 | The fourth-best edge | Five neighbours serve a vehicle. It would need seven, where a tunnel may have six |
 
 ## Test
 
-`TwoNeighbourhoods.*` and `suspects/vehicle_between_three_liars.py`. The remainder is `suspects/unsurveyed_vehicle_between_three_liars.py`, which limits the kinds, count, size and devices that it excuses.
+`TwoNeighbourhoods.*` and `suspects/vehicle_between_three_liars.py`. With no survey: `suspects/unsurveyed_vehicle_between_three_liars.py` and `time/vehicle_asks_for_a_survey.py`.

@@ -28,7 +28,7 @@ bool still_serves(const Footing& footing, const GroupView& view, const Situation
 }
 
 Footing renewed(const Grounds& last, const GroupView& view, const Situation& situation) {
-  Footing footing{with_lease_of_three(view.footing.datum, situation.rules()), view.footing.bearing};
+  Footing footing{with_lease_of_three(view.footing, situation.now, situation.rules()), view.footing.bearing};
   const Footing* earlier = earlier_footing(last, footing.group());
   if (earlier == nullptr) return footing;
   const Counter next = situation.now + Pace(situation.rules()).period;

@@ -3,17 +3,16 @@ two of them. With CONTROL=1 there are two liars.
 """
 
 import os
-from pathlib import Path
 
 from rig.hosts import CONTROL
-from rig.lab import Known, require_right_answers
 
+TUNNELS = "main,portal,,480\nn,main@300,,180\ns,main@300,,180"
 VEHICLES = range(29, 37)
 
 
-def require_right_vehicles(folder: Path, surveyed: bool, known: Known = Known(), seed: int = 1) -> None:
-    require_right_answers(folder, "main,portal,,480\nn,main@300,,180\ns,main@300,,180", f"""
-seed = {os.environ.get("SEED", seed)}
+def scenario(surveyed: bool) -> str:
+    return f"""
+seed = {os.environ.get("SEED", 1)}
 duration_s = 1200
 settle_s = 40
 sample_s = 1
@@ -22,4 +21,4 @@ roster = {{surveyed = {int(surveyed)}}}
 anchor = {{where = "portal", devices = 3}}
 event = [{{at_s = 1, do = "kill", devices = [10]}},
          {{at_s = 40, do = "lie", how = "edge", devices = {[14, 20] if CONTROL else [14, 20, 26]}}}]
-""", speed=5, known=known)
+"""

@@ -1,20 +1,23 @@
-"""Three liars round a dead crossing, in a mine with no survey. Right: the vehicles' answers are right.
+"""Three liars round a dead crossing, in a mine with no survey.
 
-No rule can meet that. In one history, three sound neighbours in one tunnel state a time. In the other, three liars in
-three tunnels state the same, and it is wrong. The vehicle gets the same frames in both.
+Three sound neighbours in one tunnel would send the same frames. Right: the vehicles give no interval, and say why.
 """
 
 from pathlib import Path
 
-from _three_liars import VEHICLES, require_right_vehicles
-from rig.lab import Known
+from _three_liars import TUNNELS, VEHICLES, scenario
+from rig import Simulation, require
+from rig.lab import write_mine
+from rig.simulated import rows
 
-# Of 43,000 answers. Up to 1,024 were wrong in 24 runs, by up to 8 us.
-T431 = Known({"overlap", "time_line", "group_overlap", "group_time_line", "anchored", "true_bounds", "outlook"},
-             count=1500, worst_us=20, devices=VEHICLES)
+TOO_FEW_NEIGHBOURS = "2"
 
 
 def case(folder: Path) -> None:
-    for seed in range(1, 25):  # The lab's liars do not plot, and err the same way on one seed in four.
-        (folder / str(seed)).mkdir()
-        require_right_vehicles(folder / str(seed), surveyed=False, known=T431, seed=seed)
+    Simulation(write_mine(folder, TUNNELS, scenario(surveyed=False)), folder / "out").require_promises()
+    answers = [row for row in rows(folder / "out/answers.csv") if int(row["device"]) in VEHICLES]
+    assert len(answers) > 1000
+    given = sum(any(row[f"{scale}earliest_ns"] for scale in ("", "group_", "true_")) for row in answers)
+    require(not given, f"vehicles gave {given} intervals on the word of devices that may all be liars")
+    told = sum(row["reason_code"] == TOO_FEW_NEIGHBOURS for row in answers)
+    require(told > 0.95 * len(answers), f"only {told} of {len(answers)} answers say why")

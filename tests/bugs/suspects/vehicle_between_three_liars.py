@@ -2,8 +2,9 @@
 
 from pathlib import Path
 
-from _three_liars import require_right_vehicles
+from _three_liars import TUNNELS, scenario
+from rig.lab import require_right_answers
 
 
 def case(folder: Path) -> None:
-    require_right_vehicles(folder, surveyed=True)
+    require_right_answers(folder, TUNNELS, scenario(surveyed=True), speed=5)

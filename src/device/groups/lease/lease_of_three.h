@@ -3,12 +3,13 @@
 
 #include <memory>
 
-#include "device/wire/datum.h"
+#include "device/bounds/footing.h"
 
 namespace meshtime {
 
 /// Members that no longer hear each other are no neighbourhood, so two of four may be liars. This ends each
-/// line's lease where the third member's word ends. It never adds to what a line says.
-std::shared_ptr<const Datum> with_lease_of_three(std::shared_ptr<const Datum> datum, const MineRules& rules);
+/// line's lease where the third member's word ends. Once members say that they are parted, it also takes the
+/// strictest terms of three, and keeps the outermost lines. It never adds to what a line says.
+std::shared_ptr<const Datum> with_lease_of_three(const Footing& footing, Counter now, const MineRules& rules);
 
 }  // namespace meshtime
