@@ -65,7 +65,8 @@ void check_tightness(const Trial& trial, const check::Index& index, Nanos from_n
         fmt::format("not_mended: {} of {} devices; {}", complaints.size(), sites.size(), example));
 }
 
-std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& index, Nanos from_ns, bool all_surveyed) {
+std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& index, Nanos from_ns,
+                                       bool all_surveyed) {
   std::vector<std::string> failures;
   check_tightness(trial, index, from_ns, all_surveyed, failures);
   for (const check::StampRow& stamp : index.outcome().stamps) {

@@ -81,7 +81,8 @@ std::string_view advice(Reason reason) {
   switch (reason) {
     case Reason::too_few_neighbours:
     case Reason::alone_too_long:
-      return "check the radio, or place devices so that three or more are in reach. A vehicle also needs them to "
+      return "check the radio, or place devices so that three or more are in reach. A vehicle also needs "
+             "them to "
              "be surveyed";
     case Reason::no_quorum:
     case Reason::lease_expired:

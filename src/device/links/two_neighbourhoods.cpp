@@ -19,8 +19,8 @@ std::vector<DeviceId> within_two_neighbourhoods(std::span<const DeviceId> device
   Set most;
   for (const Placed& centre : heard) {
     around.push_back(those([&](DeviceId device) {
-                       return device == centre.device || std::ranges::binary_search(centre.surveyed, device);
-                     }));
+      return device == centre.device || std::ranges::binary_search(centre.surveyed, device);
+    }));
     for (const Set& other : around) {
       if ((around.back() | other).count() > most.count()) most = around.back() | other;
     }

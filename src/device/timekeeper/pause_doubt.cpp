@@ -85,8 +85,8 @@ bool PauseDoubt::is_denied(const Word& word, Counter now) const {
   const auto denies = [&](const Word& other) {
     return other.kind == Kind::denied && std::abs(reached(other, now) - reached(word, now)) < kLeapsDiffer;
   };
-  return word.kind == Kind::possible && ((denied_ && denies(*denied_)) ||
-                                         std::cmp_greater(std::ranges::count_if(heard_, denies), liars_));
+  return word.kind == Kind::possible &&
+         ((denied_ && denies(*denied_)) || std::cmp_greater(std::ranges::count_if(heard_, denies), liars_));
 }
 
 std::optional<Nanos> PauseDoubt::review(const Neighbourhood& neighbourhood, const Known& known, Counter now) {

@@ -48,8 +48,7 @@ ChipCalendar::ChipCalendar(const MineRules& rules, std::uint64_t run, HostReadin
   std::ranges::stable_sort(host_.chips, std::greater(), &ChipReading::set_host);
   // A later roster may come to rely on a chip that this start did not wait for.
   const auto chip = std::ranges::find_if(host_.chips, [&](const ChipReading& each) {
-    return relies_on_chips(rules) ? fault_of(each, host_.now).empty()
-                                  : has_a_date(each, host_.now);
+    return relies_on_chips(rules) ? fault_of(each, host_.now).empty() : has_a_date(each, host_.now);
   });
   base_ = {.name = run_, .follows_unnamed = last_.follows_unnamed, .witness = this};
   if (chip != host_.chips.end()) {
