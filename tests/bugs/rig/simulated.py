@@ -4,6 +4,7 @@ import csv
 import json
 import operator
 import re
+import tomllib
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -68,8 +69,10 @@ class Simulation:
         require(self.broken <= OF_LATENESS, f"broken promises: {', '.join(sorted(self.broken))}\n{self._said}")
 
     def require_time_at_the_end(self) -> None:
-        """Every sound device is synchronized in most of the last 30 s."""
-        answers = [row for row in rows(self.out / "answers.csv") if row["faulty"] == "0"]
+        """Every sound device is synchronized in most of the last 30 s. A vehicle can be only with a survey."""
+        surveyed = tomllib.loads(self.scenario.read_text()).get("roster", {}).get("surveyed", 1) == 1
+        owed = {row["device"] for row in rows(self.out / "devices.csv") if surveyed or row["vehicle"] == "0"}
+        answers = [row for row in rows(self.out / "answers.csv") if row["faulty"] == "0" and row["device"] in owed]
         since = int(answers[-1]["true_ns"]) - LAST_NS
         balance: Counter[str] = Counter()
         for row in answers:
