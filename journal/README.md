@@ -28,6 +28,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Groups, certificates and votes](time/certificates.md) | A group is one fixed datum, and polls come before binding votes. Its time was renewed by signed certificates. | Partly replaced: [lines and leases](time/lines-and-leases.md) took the certificates' place, and kept groups, polls and landmarks. |
 | [Hold each vote to the chip's measured course](time/blackouts-on-two-crystals.md) | A voter saves how its chip runs against its counter and checks each vote against that, which took Linux daemons from 418 and 447 s after a blackout with no feed to at most 226. | Stands. |
 | [Keeping a forecast](time/keeping-forecasts.md) | A forecast is given only as far as its evidence keeps every earlier one, which mended all 82 mines that broke one. | Stands. |
+| [Keeping a pause that chips have shown](time/keeping-a-pause.md) | A finding of a pause is told as a mesh time that may have passed. Two such words bind a device, which passes that on and refuses any bounds that leave it out. In a tunnel of twelve daemons with three chips, all twelve now know of a pause within 10 s, where five did and then forgot. | Stands. |
 | [Lines and leases in place of certificates](time/lines-and-leases.md) | Members state lines in their beacons and voters grant leases of 62 s, so nothing waits for agreement or floods signatures. | Partly replaced: the lease is [47 s while a member is missing](time/founding-by-few-rules.md), and [undertakings end](time/margins-that-outlast-their-cause.md). |
 | [Margins that outlast their cause](time/margins-that-outlast-their-cause.md) | An undertaking ends after ten minutes and voters vouch for each other, so a long blackout leaves no margin. | Stands. |
 | [Naming a group](time/naming-a-group.md) | Devices know a group by 128 bits, as a founder could find two groups with one name of 63. | Partly replaced: [answers now show all 128](time/naming-timescales.md). |
@@ -99,8 +100,9 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Getting two receipts over a shared radio](records/copying-records.md) | Gathering stamps into few entries is what counts in a blast, and a stamp with two silent holders is in doubt. | Replaced by [one replicator](records/one-replicator.md). |
 | [Moving records away from a fall](records/far-copies.md) | Two receipts come from the furthest neighbours, and a far copy goes through relays that keep nothing. | Replaced by [one replicator](records/one-replicator.md) and [the rules for getting clear](records/clear-of-a-fall.md), which kept both ideas. |
 | [No record waits in line for nothing](records/no-waiting-in-line.md) | Traces found eleven waits that were no lack of capacity, and curing them took a dense level to 37 witnessed stamps a second. | Stands. |
-| [One ledger of dated statements, and one assessment](records/ledger.md) | Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s, where it did for 100 s, ten minutes or six hours. Its stamps are copied again within three minutes, where that took twelve. No stored format changed. | Stands. |
+| [One ledger of dated statements, and one assessment](records/ledger.md) | Reports and the sender now draw on one pure function, `assess`, and an archive counts only while its word is recent. A destroyed gateway makes nothing clear after 25 s, where it did for 100 s, ten minutes or six hours. Its stamps are copied again within three minutes, where that took twelve. No stored format changed. | Partly replaced by [one meaning of clear](records/one-meaning-of-clear.md), which dates holders' words too, and gives a client none from before its request. |
 | [One map of the tunnels](records/one-map-of-the-tunnels.md) | Far holders are chosen and proven from one map, made of the survey or of neighbours' signed lists. With a refusal believed, that took the aftershocks' late stamps from 6,441 and 5,509 to 2,107 and 1,499, and unsurveyed junctions can now be proven. | Stands. |
+| [One meaning of clear](records/one-meaning-of-clear.md) | `assess` alone says what is clear, given the freshness that its user needs. Every word about a copy has a speaker and a date. No stored format changed, and devices of 0.7 ignore what was added to the radio. | Stands. |
 | [One replicator, one forwarder](records/one-replicator.md) | Entries move by one exchange and one forwarder, and nothing is erased without asking the archives again. | Stands. |
 | [Proving where a far holder lies](records/proving-where-a-far-holder-lies.md) | A far copy counts only by the survey, or by two walks that prove a plain tunnel. | Replaced by [one map of the tunnels](records/one-map-of-the-tunnels.md), but for the doubt of a survey. |
 | [Relays that never make each other wait](records/relays-that-never-wait.md) | A full relay now turns a request back, where it used to refuse its neighbour's frames. That ended a deadlock at falls, and took a buried gateway's late stamps from 822, 743 and 32 to 94, 24 and 24. | Stands. |
@@ -110,7 +112,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [The poles of a mine](records/the-poles-of-a-mine.md) | The issuer picks two holders a fall apart from the survey, which took a short loop from up to 243 late stamps to none. | Partly replaced: [one map](records/one-map-of-the-tunnels.md) now chooses every far holder. |
 | [Trails across a power cut](records/trails-across-a-power-cut.md) | Trails are saved unsigned every 20 s, and the next start signs them. | Stands. |
 | [Trusting the issuer less](records/trusting-the-issuer-less.md) | A receipt states its holder's own bounds and the reading's age, which limits how far an issuer can move a stamp. | Stands. |
-| [What `clear` rests on](records/what-clear-rests-on.md) | A far holder proves its copy when a client asks, and silence gives null. | Partly replaced: with no survey, [a plain tunnel can be proven](records/proving-where-a-far-holder-lies.md), and the rest is reported as exposed. |
+| [What `clear` rests on](records/what-clear-rests-on.md) | A far holder proves its copy when a client asks, and silence gives null. | Partly replaced: a client is now told only [what is said after it asks](records/one-meaning-of-clear.md), and with no survey the reports go by [lists of neighbours](records/one-map-of-the-tunnels.md). |
 | [What a client does when a stamp gets no reply](records/client-retries.md) | The library resends only events that have a retry key, and reports the rest as in doubt. | Partly replaced: a resent event is [no longer refused](records/a-retry-key-names-an-event.md) after a restart. |
 | [What a record signs](records/record-format.md) | One COSE signature covers a whole batch with its evidence, and only the choice of stamp is unsigned. | Stands. |
 | [What an archive says that it has](records/what-an-archive-says.md) | An archive states which receipts it lacks and a digest of its entries, so that a lost receipt or a fork shows. | Partly replaced: trails [no longer wait in memory](records/trails-across-a-power-cut.md). |
@@ -147,7 +149,8 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Revocation goes by covers](archive/revocation-by-covers.md) | The authority signs which entries of a revoked device it still trusts, and no clock decides. | Stands. |
 | [Segments](archive/segments.md) | One open file takes every device's rows and is closed into segments, which took a gateway from 200 entries a second to about 3,000. | Partly replaced: the open file is [a plain log](archive/whole-commits.md), not SQLite. |
 | [The same cost at any age](archive/cost-at-any-age.md) | With 22 million stamps every goal is met, but a question still costs a little for each segment. | Stands. |
-| [The stream gives the timeline's verdicts](archive/one-verdict-for-every-reader.md) | `events` now asks the class that `timeline` asks, for each line's name, caution and doubt, and tells of later doubts by default. A follower still hands over a new event without waiting for the archive to be judged. | Stands. |
+| [The stream gives the timeline's verdicts](archive/one-verdict-for-every-reader.md) | `events` now asks the class that `timeline` asks, for each line's name, caution and doubt, and tells of later doubts by default. A follower still hands over a new event without waiting for the archive to be judged. | Stands, but [what a consumer was told is now one state](archive/what-a-consumer-was-told.md). |
+| [What a consumer was told is one state, which its cursor names](archive/what-a-consumer-was-told.md) | `events` judges whatever may have changed as it would a new event, and compares that with one set of what the consumer was told. The cursor's sum names that set, through a file that all consumers share. | Stands. |
 | [What clears an unread source](archive/decision-unread-parts.md) | A failed reading stayed a fault until the archive held all that it might have missed. | Replaced by [signed heads](archive/signed-heads.md). |
 | [Where a counter carries time](archive/decision-unbroken-counters.md) | A counter carries time only along stretches in which neighbours are shown to have watched it. | Stands. |
 | [Whole commits in the open file](archive/whole-commits.md) | The open file is a log that is only appended to, so no reader or copier meets half a commit. | Stands. |
@@ -189,7 +192,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [The store's layout, and what it does about damage](hosts/store-layout.md) | A store is SQLite with a rollback journal and page checksums, at seven times the flash writes of the log that lost rows. | Stands. |
 | [Trying upgrades with real builds](hosts/trying-upgrades.md) | Tests upgrade running daemons from real older builds. From 0.4 the time is away for 22 to 48 s. | Stands. |
 | [Upgrading without a leap](hosts/upgrading.md) | A calendar is believed once for the state of 0.1, so an upgrade does not put the mine 20 minutes ahead. | Partly replaced: since [the ceiling is never lowered](time/saving-every-half-minute.md), a mine [goes through 0.4](../docs/upgrading.md) to keep its time. |
-| [What a chip that leaps shows](hosts/a-chip-that-leaps.md) | No host can tell a pause from a chip that was set or is faulty, but a neighbourhood mostly can. Devices now tell each other of a leap, and drop their bounds only if nothing excludes a pause. A pause behind a corrected date no longer gives false gaps, one wild chip no longer costs the time, and the journal puts the stamps around a pause in doubt. | Stands. |
+| [What a chip that leaps shows](hosts/a-chip-that-leaps.md) | No host can tell a pause from a chip that was set or is faulty, but a neighbourhood mostly can. Devices now tell each other of a leap, and drop their bounds only if nothing excludes a pause. A pause behind a corrected date no longer gives false gaps, one wild chip no longer costs the time, and the journal puts the stamps around a pause in doubt. | a finding is now [passed on and kept](time/keeping-a-pause.md), and unrated chips are saved too. |
 | [What a gateway can tell an operator](hosts/control-room.md) | Reports name two neighbours in turn and all that are lost, so a gateway tells dead devices from late ones. | Stands. |
 | [Which NTP servers count](hosts/which-ntp-servers-count.md) | A server now counts only if it shows a receiver of its own, or the anchor's settings name the one behind it. That ended three kinds of false UTC, and the code that followed chains of servers went. The price is one setting for mines whose servers are at stratum 2 or beyond. | Stands. |
 | [Which transmit timestamp is early enough](hosts/transmit-timestamps.md) | A driver's timestamp counts only on interfaces that are known not to copy frames, and the rest pay 3 µs a hop. | Partly replaced: the driver must also be [on a list of early ones](hosts/timestamp-conversion.md), and the daemon [allowed to see filters](../docs/daemon.md#timestamps). |

@@ -62,8 +62,10 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A capture from after a pause was signed 20 s wrong](library/a-capture-outlived-a-pause.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
+- [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
+- [Consumers of `events` missed doubts, and their alarms waited for others'](library/consumers-missed-doubts.md)
 - [L1: files of equal content shared one stamp](library/l1-batch-shares-a-stamp.md)
 - [L2: The device refused events that were logged](library/l2-refused-but-logged-in-the-device.md)
 - [L2: the client called logged events refused](library/l2-refused-but-logged-in-the-client.md)
@@ -108,14 +110,20 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L503: A refilled archive still tells of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
 - [O391: A capture is wider after a restart](library/o391-capture-after-a-restart.md)
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
+- [Python printed a range that missed UTC, and four smaller slips](library/five-slips-of-the-clients.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
+- [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
 - [The examples dated waiting input late](library/examples-dated-waiting-input-late.md)
 - [The stream doubted sound events, repeated one, and pinned retired files](library/small-faults-of-the-stream.md)
 - [Threads with alarms shut each other out](library/alarm-threads-shut-each-other-out.md)
+- [Three faults in placing a driver's timestamp](library/timestamps-of-steered-clocks.md)
 - [`--wait-delivered` outlasted its timeout](library/waiting-outlasted-its-timeout.md)
+- [`stamp`, `get`, the libraries and the bridge hid a possible retry](library/possible-retry-was-hidden.md)
+- [`wait` assured what clients could not read](library/assured-but-not-published.md)
+- [miniSEED records claimed a quality that they lacked, and spoilt input ended the recording](library/miniseed-claimed-what-it-lacked.md)
 
 ## Operating a mine
 
@@ -169,6 +177,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [An alarm stopped at two gateways behind one cut](operating/an-alarm-stopped-behind-a-cut-cable.md)
 - [An alarm was shown at the wrong device and place](operating/alarm-at-the-wrong-place.md)
 - [An old list parked a controller, and took it out of its GO](operating/an-old-list-parked-a-controller.md)
+- [An old pick cost its batch the dense trails, and an old survey raised no alert](operating/an-old-pick-and-an-old-survey.md)
 - [An upgrade rang old alarms](operating/an-upgrade-rang-old-alarms.md)
 - [Collecting a backup did not mend an archive](operating/backup-did-not-mend.md)
 - [Drafts outlasted a cut](operating/drafts-outlasted-a-cut.md)
@@ -243,6 +252,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [The board read its archive only at the start](operating/the-board-read-its-archive-once.md)
 - [The cable carried alarms, but not the roster that checks them](operating/the-cable-carried-no-roster.md)
 - [The map showed a fall under Healthy](operating/healthy-beside-a-fall.md)
+- [The page hid the first gas alarm, and marked alarms that were off the screen](operating/the-page-hid-the-first-gas-alarm.md)
 - [The sweep of drafts deleted a user's files](operating/sweep-deleted-a-users-files.md)
 - [Two cuts kept an alarm from the portal](operating/two-cuts-kept-an-alarm-from-the-portal.md)
 - [With no open port, no alarm could alert](operating/the-metrics-file-had-no-alarms.md)
@@ -258,6 +268,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A backup passed over records whose arrivals had rotted](records/backup-passed-over-a-bad-order.md)
 - [A bad index made a retired segment impossible to attach](records/bad-list-forgot-a-retired-segment.md)
 - [A checkpoint took back the news of a dead disk, and a hung disk gave none](records/checkpoint-ends-the-duty.md)
+- [A cross-cut was forgotten with its ends](records/cross-cut-dies-with-its-ends.md)
 - [A cross-cut was forgotten, or never noticed](records/cross-cuts-that-were-forgotten.md)
 - [A dead disk counted as a copy, and stranded an alarm](records/dead-disks-count-as-copies.md)
 - [A dead disk made the wait for delivery raise](records/wait-delivered-raises.md)
@@ -265,6 +276,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A device of 0.5 could not fetch its log from upgraded neighbours](records/old-device-cannot-fetch-its-log.md)
 - [A device that woke from a pause trusted the survey](records/woken-device-trusts-the-survey.md)
 - [A failed archive still made stamps clear](records/failed-archive-still-makes-clear.md)
+- [A far holder counted for a quarter of an hour after losing its disk](records/far-holder-counts-for-a-quarter-of-an-hour.md)
 - [A far holder's proof of one log cleared another](records/proof-of-one-log-clears-another.md)
 - [A holder acknowledged a relapse that it had not saved](records/relapse-was-acknowledged-unsaved.md)
 - [A holder erased the last copy on a collector's old word](records/last-copy-is-erased-on-an-old-word.md)
@@ -273,6 +285,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A log that was half restored was called clear](records/half-restored-log-is-called-clear.md)
 - [A lost end was mended into silence](records/lost-end-was-mended-into-silence.md)
 - [A mirror took back all that it had retired](records/mirror-took-back-what-was-retired.md)
+- [A moving vehicle made only 256 lost copies again, ever more seldom](records/vehicle-makes-lost-copies-slowly.md)
 - [A parked vehicle forgot a holder that was only cut off](records/vehicle-forgot-a-holder-that-was-only-cut-off.md)
 - [A paused holder erased the last copy](records/paused-holder-erases-the-last-copy.md)
 - [A record and a receipt were served from a commit that was not saved](records/unsaved-commit-is-served.md)
@@ -280,18 +293,22 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A restart forgot the doubt of a survey](records/restart-forgets-a-doubt.md)
 - [A restore or a late mount under a running mirror left a hole](records/restore-under-a-running-mirror.md)
 - [A retry of a lost stamp was called archived](records/retry-of-a-lost-stamp-is-called-archived.md)
+- [A revoked key emptied a gateway's archive](records/revoked-key-emptied-a-gateway.md)
 - [A salvage left no room to erase](records/salvage-leaves-no-room-to-erase.md)
 - [A scratch mirror with the mine's key emptied a gateway](records/scratch-mirror-with-the-same-key.md)
 - [A scratch mirror, or a wrong date, made a gateway give its records up](records/scratch-mirror-relieved-a-gateway.md)
 - [A second restore of a large archive took nothing](records/second-restore-took-nothing.md)
 - [A short cross-cut put no survey in doubt](records/short-crosscut.md)
 - [A small disk was kept full of archived stamps](records/small-disk-is-kept-full.md)
+- [A small mine did not report stamps that one archive had](records/small-mine-trusts-one-archive.md)
 - [A stalled disk had retries stamped again](records/stall-has-retries-stamped-again.md)
 - [A stamp between a start and a fall could not be traced](records/stamp-between-a-start-and-a-fall.md)
+- [A stamp of one receipt stayed exposed in both archives](records/thin-stamp-in-both-archives-stays-exposed.md)
 - [A start on a bad disk stranded an alarm](records/bad-disk-at-a-start.md)
 - [A storm left a vehicle's stamps a copy short](records/storm-leaves-a-vehicles-stamps-short.md)
 - [A trial took the place of a mirror of 0.5](records/trial-took-an-old-mirrors-place.md)
 - [A vehicle counted copies that were erased](records/vehicle-counts-erased-copies.md)
+- [A vehicle's second holder slept through its turn](records/second-holder-sleeps-through-its-turn.md)
 - [A walk outran the news of a cross-cut](records/walk-outruns-a-crosscut.md)
 - [After a bad sector, the stream repeated events in silence](records/stream-repeated-events-after-damage.md)
 - [After a merge, `collect` never took what it had refused](records/large-archive-dropped-the-other-history.md)
@@ -323,6 +340,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [One alarm flooded the way to a lost gateway](records/alarm-floods-a-lost-gateway.md)
 - [One bad sector made an archive forget what it had retired](records/bad-list-of-a-retired-segment.md)
 - [One gateway's word ended the holders' duty, hid exposure and made a stamp clear](records/one-gateways-word-ends-the-duty.md)
+- [One holder's word ended a vehicle's report, for good](records/one-holder-hides-a-vehicles-exposure.md)
 - [One lost journal entry left the mine unhealthy for good](records/lost-journal-entry-stays-damaged.md)
 - [Parked spares made a small mine count as large](records/parked-spares-enlarge-a-mine.md)
 - [R1: Holders forgot scattered copies](records/r1-holders-forget-scattered-copies.md)
@@ -443,11 +461,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Readers guessed wrongly where a commit ended](records/half-of-a-commit.md)
 - [Records were given up to a disk that was not mounted](records/given-up-to-an-unmounted-disk.md)
 - [Relief read back from memory, and from pages that were not on the disk](records/relief-read-back-from-memory.md)
+- [Retired devices counted towards a fall's length](records/retired-devices-count-for-distance.md)
 - [Retiring a buried device stranded its stamps](records/retired-issuers-stamps-stay-exposed.md)
 - [Rot in a backup or on a shelf went unseen, or cost the whole file](records/rot-in-a-backup-or-on-a-shelf.md)
 - [Signing the survey made a near copy clear](records/survey-makes-a-near-copy-clear.md)
 - [Stamps that both archives had were reported as exposed for minutes](records/second-archive-is-asked-late.md)
 - [Stamps that only holders had stayed out of the archive](records/holders-never-refill-the-archive.md)
+- [The first report after a silence understated exposure](records/first-report-takes-lapsed-words.md)
 - [The manual's backup emptied itself](records/backup-emptied-itself.md)
 - [The mirror moved past what it had not taken](records/mirror-moved-past-what-it-lacked.md)
 - [The news of a cross-cut was never told](records/opening-was-never-told.md)
@@ -455,15 +475,19 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Two alarms took turns with no rest, and a device hung](records/two-alarms-take-turns-for-ever.md)
 - [Two far holders made a pair, though they never held the stamp together](records/two-far-holders-that-never-held-it-together.md)
 - [Two full gateways held an alarm up](records/full-gateways-hold-up-an-alarm.md)
+- [Two heals echoed, and exposed a calm mine twice a minute](records/two-heals-echo.md)
 - [U26: Invariants that neighbours could break](records/u26-invariants-that-neighbours-decide.md)
 - [V394: A retry was stamped again while its log was coming back](records/v394-retry-outruns-its-log.md)
 - [V396: A stamp between two power cuts could not be traced](records/v396-stamp-between-two-power-cuts.md)
 - [V900: A power cut that leaves a marker's length is called damage](records/v900-a-markers-length.md)
+- [With no survey, a broken loop passed for a tunnel](records/broken-loop-passes-for-a-tunnel.md)
 - [With no survey, exposure was not reported](records/no-survey-hides-exposure.md)
 - [With one gateway, far copies rested for ten minutes after a storm](records/far-copies-rest-after-a-storm.md)
 - [With three gateways, a failed archive still made stamps clear](records/third-gateway-hides-a-failed-archive.md)
 - [`collect --free` erased an alarm that a gateway was still owed](records/freed-alarm-never-crosses-the-cut.md)
 - [`collect --free` kept an alarm from the surface, and exited 0](records/freed-before-delivery.md)
+- [`get` counted a copy that was never kept](records/get-counts-a-copy-that-was-never-kept.md)
+- [`get` said clear of an archive that was gone](records/clear-on-a-word-from-before-the-request.md)
 
 ## Wide or missing time
 
@@ -564,19 +588,24 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A passed warning gives a late starter too low a ceiling](time/passed-warning-is-dated-too-early.md)
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)
 - [A pause that feeds show is missed, or leaves no time](time/news-of-a-pause-stops-short.md)
+- [A pause that three chips showed is forgotten](time/pause-that-chips-showed-is-forgotten.md)
 - [A shutdown that kills the daemon hides a set chip](time/shutdown-that-kills.md)
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
 - [An empty disk goes back within an era](time/empty-disk-goes-back-within-an-era.md)
+- [An unrated chip shows no pause between two starts](time/unrated-chip-misses-a-pause-between-starts.md)
 - [Chips in local time look like a pause](time/chips-in-local-time.md)
 - [Chips show a pause, and are not heeded](time/chips-show-a-pause.md)
+- [Feeds do not settle a pause that has been allowed for](time/feeds-leave-a-pause-open.md)
 - [Feeds show a pause, and are not heeded](time/feeds-show-a-pause.md)
 - [Feeds show no pause just after a blackout, or where no fault is tolerated](time/feeds-show-no-pause-without-a-mark.md)
 - [Four more places where unknown passed for known](time/unknown-feeds-and-chips.md)
 - [On full disks an era is founded twice](time/full-disks-found-an-era-twice.md)
 - [One NTP server counts as two feeds](time/one-server-counts-as-two-feeds.md)
 - [One source of time counts twice, in three more ways](time/one-source-counts-twice-again.md)
+- [One wild reading of all chips costs the time](time/wild-reading-of-all-chips.md)
+- [Pauses that differ lose the time, and pass a wrong stamp](time/unequal-pauses.md)
 - [Replaced voters make a second quorum](time/replaced-voters-make-a-second-quorum.md)
 - [Servers that smear a leap second are believed](time/smears-are-believed.md)
 - [Setting a chip breaks an assurance](time/setting-a-chip-breaks-an-assurance.md)
@@ -631,6 +660,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [T963: An era from a fast laptop reached a stopped device](time/t963-an-era-from-a-fast-laptop.md)
 - [Time goes back beyond the neighbours of a sound disk](time/far-disk-keeps-no-time.md)
 - [Time is given before it is saved](time/time-is-given-before-it-is-saved.md)
+- [U12: Two members' leaps make a sound device blame its own clock](time/u12-two-leaps-blame-a-third-clock.md)
+- [U14: Two liars in a parted datum better a lease, or tell different lines](time/u14-parted-liars-better-a-lease.md)
 - [V433: A paused guest signs wrong times until it hears of the pause](time/v433-paused-guest.md)
 - [V965, T966 and S967: faults that nothing in reach can see](time/limits-that-nothing-in-reach-can-see.md)
 - [Voters with full disks return to their old seats](time/unseated-voters-vote-again.md)
