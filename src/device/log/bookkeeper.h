@@ -55,7 +55,7 @@ class Bookkeeper {
       pruner,
       network.forwarder,
       {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
-       .known_for = [this](DeviceId neighbour) { return watch.known_for(neighbour); },
+       .known_for = [this](DeviceId neighbour, bool is_new) { return watch.known_for(neighbour, is_new); },
        .neighbour_lists =
            [this](const net::Path& but_for) { return network.surroundings.signed_lists(but_for); },
        .on_disk_state = [this](DeviceId asker, bool dead) { ledger.note_disk(asker, dead); },

@@ -548,6 +548,18 @@ TEST(PossibleRetry, IsSignedAtAFirstStartOnlyUntilANeighbourHasAnswered) {
   }
 }
 
+TEST(PossibleRetry, IsSignedAtAFirstStartInAnOldMineOnlyIfANeighbourHasKnownTheDevice) {
+  for (const bool was_known : {false, true}) {
+    LogMesh mesh(4);
+    mesh.stop(0);
+    for (DeviceId device = 1; device < 4 && !was_known; ++device) mesh.wipe(device);
+    mesh.run(2 * kGoneAfter);
+    mesh.nodes[0].boot = 0;
+    mesh.wipe(0);
+    EXPECT_EQ(is_marked(ask(mesh, {.retry_key = RetryKey{1}, .at_call = true})), was_known);
+  }
+}
+
 TEST(RetryKey, ThatWaitsForASlowRestoreHoldsUpNoAlarm) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 200, true);

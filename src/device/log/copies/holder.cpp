@@ -280,7 +280,8 @@ Statement Holder::state(const Task& task) const {
   statement.made_room = pruner_.has_lately_made_room();
   if (context_.is_vehicle(asked.device) && asked.device == task.challenge.asker && task.entries.empty())
     statement.spread = task.just_proved ? *task.just_proved : events_.spread(asked);
-  if (task.request.lacking) statement.known_for = events_.known_for(task.challenge.asker);
+  if (task.request.lacking)
+    statement.known_for = events_.known_for(task.challenge.asker, task.request.is_new);
   if (task.packet.heading.rule == net::Heading::Rule::away) {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());
     statement.way.push_back(context_.self());

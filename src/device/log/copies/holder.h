@@ -54,7 +54,7 @@ class Holder {
   struct Events {
     /// A neighbour may have fewer copies than it had.
     std::function<void(DeviceId)> on_shrunk;
-    std::function<Nanos(DeviceId)> known_for;
+    std::function<Nanos(DeviceId, bool is_new)> known_for;
     std::function<Bytes(const net::Path& but_for)> neighbour_lists;
     std::function<void(DeviceId, bool dead)> on_disk_state;
     /// A vehicle has left an entry here. See `Request::lead`.

@@ -64,8 +64,9 @@ class HolderWatch {
   [[nodiscard]] const std::vector<DeviceId>& distrusted() const { return distrusted_; }
   /// Whether this vehicle has driven away from a holder. One that it has only stopped hearing may be back.
   [[nodiscard]] bool has_left(DeviceId holder) const;
-  /// How long ago it may first have met the neighbour.
-  [[nodiscard]] Nanos known_for(DeviceId neighbour) const;
+  /// How long ago it may first have met the neighbour. One that takes itself for new is told only what is
+  /// sure.
+  [[nodiscard]] Nanos known_for(DeviceId neighbour, bool is_new) const;
 
  private:
   struct Contact {
@@ -150,6 +151,7 @@ class HolderWatch {
   Ledger& ledger_;
   const ArchiveWatch& archives_;
   std::map<Key, Contact> contacts_;
+  std::set<DeviceId> forgotten_;  ///< Neighbours that were contacts, and are gone.
   Uptime look_at_;
   Uptime looked_at_;
   std::vector<Digest> just_collected_;  ///< The notices of the last visit, by their last entries.

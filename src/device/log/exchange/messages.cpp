@@ -10,7 +10,7 @@ namespace {
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
                    kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192,
-                   kOwedAgain = 16384, kHasLead = 32768, kWantsProof = 65536;
+                   kOwedAgain = 16384, kHasLead = 32768, kWantsProof = 65536, kIsNew = 131072;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
@@ -85,7 +85,7 @@ Bytes encode_request(const Request& request) {
   out.varint((request.clear_before > 0 ? kHasClear : 0) | (request.compared.empty() ? 0 : kCompares) |
              (request.disk_dead ? kDiskDead : 0) | (request.owed_again ? kOwedAgain : 0) |
              (request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
-             (request.lead ? kHasLead : 0) | (request.log ? kHasLog : 0) |
+             (request.is_new ? kIsNew : 0) | (request.lead ? kHasLead : 0) | (request.log ? kHasLog : 0) |
              (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
              (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
              (request.wants_proof ? kWantsProof : 0) | (request.still_owed.empty() ? 0 : kAsksMore) |
@@ -122,6 +122,7 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .everywhere = (flags & kEverywhere) != 0,
                   .shrunk = (flags & kShrunk) != 0,
                   .lacking = (flags & kLacking) != 0,
+                  .is_new = (flags & kIsNew) != 0,
                   .disk_dead = (flags & kDiskDead) != 0,
                   .archived = (flags & kArchived) != 0,
                   .wants_proof = (flags & kWantsProof) != 0,

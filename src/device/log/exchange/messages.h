@@ -30,6 +30,8 @@ struct Request {
   bool shrunk = false;
   /// The sender's disk was empty, so a neighbour says how long it may have known the sender.
   bool lacking = false;
+  /// With that: it has never started before, unless its whole folder has been put back.
+  bool is_new = false;
   /// The sender can read nothing, so its holders answer for its entries.
   bool disk_dead = false;
   /// Two archives have the entries, so they are worth only room that is to spare.
