@@ -7,6 +7,7 @@ from typing import NamedTuple
 from .events import Event
 from .order import AFTER, BEFORE, CANNOT_TELL, witnessed
 from .pairs import Pairs
+from .row_ends import RowEnds
 
 NEARBY, MOST_STEPS, MOST_RUNS = 64, 256, 16
 NEVER = 2**63 - 1
@@ -42,8 +43,9 @@ def in_order(events: list[Event], pairs: Pairs) -> list[Event]:
 class Claims:
     """About the rows that are not in doubt, each known by its place among those."""
 
-    def __init__(self, sound: list[Event], pairs: Pairs) -> None:
-        self._events, self._pairs = sound, pairs
+    def __init__(self, sound: list[Event], pairs: Pairs, ends: RowEnds | None) -> None:
+        """With no `ends`, orders are chained through other rows, as up to version 0.7."""
+        self._events, self._pairs, self._ends = sound, pairs, ends
         self._reached = list(itertools.accumulate(map(_likeliest, sound), max))
         self._instants: list[Run] = []
         """For each, the run of rows that are stamps of the same reading, and so compare alike."""
@@ -89,17 +91,23 @@ class Claims:
         while met is None and above >= top:
             first = self._instants[above].first if self._events[at].answer.rough else above
             met, above = above if came_first(above, first) and not self._follows_none(above) else None, first - 1
-        rest = list(self.unordered[met]) if met is not None else [Run(0, top - 1)] if top else []
+        rest = list(self.unordered[met]) if met is not None and not self._ends else [Run(0, above)] * (above >= 0)
         for _ in range(MOST_STEPS):
-            if not rest or not self.before(rest[0].first, at):
+            if not rest:
                 break
-            rest[:1] = [rest[0]._replace(first=rest[0].first + 1)] if rest[0].first < rest[0].last else []
+            block = self._ends.proven_from(rest[0].first, rest[0].last + 1, at) if self._ends else 0
+            if not (passed := block or self.before(rest[0].first, at)):
+                break
+            first = rest[0].first + passed
+            rest[:1] = [rest[0]._replace(first=first)] if first <= rest[0].last else []
         steps = MOST_STEPS
         for run in reversed(rest):
-            end = max(run.first, run.last + 1 - steps)
-            steps -= run.last + 1 - end
-            for above in range(run.last, end - 1, -1):
-                came_first(above, above)
+            end = run.last + 1
+            while end > run.first and steps:
+                block = self._ends.proven_until(run.first, end, at) if self._ends else 0
+                if not block:
+                    came_first(end - 1, end - 1)
+                end, steps = end - (block or 1), steps - 1
             if end > run.first:
                 add(Run(run.first, end - 1, False))
         return found[::-1]

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from .entry import Entry, read_entry, read_envelope
-from .manifest import ALL_TIME, DOUBTS, Finding
+from .manifest import ALL_TIME, DOUBTS, KINDS, Finding, Manifest
 from .receipts import read_receipt
 from .roster import Roster
 from .store import Store
@@ -11,6 +11,8 @@ from .wire import SECOND, Reader, Start, require
 
 ACCUSATION = 1
 FLAG_DELAY, REACH = 60 * SECOND, 80 * SECOND
+LAST_STAMPS = ("its device may have stopped before neighbours could check its clock again (nothing here shows yet that "
+               "it ran on), so it can have been as late as they first saw it")
 FORGED = "the excerpt has a finding with no evidence, which no root covers"
 
 
@@ -31,16 +33,24 @@ def _times_accused(entries: list[Entry], device: int) -> list[list[int]]:
     return times
 
 
-def is_of_last_stamps(finding: Finding) -> bool:
-    """It says only that evidence is lacking, and changes no order, so it may lie beside any root."""
-    return finding.kind == "unwitnessed" and finding.detail.startswith(
-        "its device may have stopped before neighbours could check its clock again")
+def _is_of_last_stamps(finding: Finding) -> bool:
+    """It says only that evidence is lacking, and changes no order."""
+    return (finding.kind, finding.detail) == ("unwitnessed", LAST_STAMPS)
+
+
+def may_lie_beside(manifest: Manifest, finding: Finding) -> bool:
+    """Only what the manifest's writer did not look for, and no caution that would be shown in place of a sealed one."""
+    if not _is_of_last_stamps(finding):
+        return manifest.version == 1 and finding.kind in KINDS
+    return manifest.version < 4 and not any(
+        (sealed.kind, *sealed[:3]) == (finding.kind, *finding[:3])
+        and sealed.first <= finding.last and finding.first <= sealed.last for sealed in manifest.findings)
 
 
 def is_borne_out(finding: Finding, store: Store, roster: Roster) -> bool:
     """For a root of version 1. Raises Refused if it is not, and would change the order of events."""
     if finding.kind not in DOUBTS:
-        return is_of_last_stamps(finding)
+        return _is_of_last_stamps(finding)
     if finding.kind == "disputed" and roster.devices[finding.device].revoked:
         return True
     entries = [read_entry(read_envelope(record)[2]) for _, record in store.records]

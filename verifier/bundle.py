@@ -118,6 +118,9 @@ def _unproven(events: list[Event], timeline: Timeline, roster: Roster, page: Pag
     if narrowed := sum(any(not note.allows_for_steps for note in event.notes) for event in events):
         yield (f"the times and orders of {narrowed} rows are not proven, as notes of an early release narrow them, "
                "and allow for no step of a counter")
+    if 4 < page.version < 8 and (rows := timeline.count_overclaims(roster)):
+        yield (f"{rows} rows give hindsight time as mesh time, or an order that rests on a third device's word, as "
+               "their release did")
     if page.version < 3 and timeline.rows != Timeline([each._replace(unbroken=None) for each in events], roster,
                                                       page.zone, page.version).rows:
         yield "some gaps or orders are not proven, as they go by a counter for over 54 s, and that may have stepped"
@@ -182,6 +185,8 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     if excerpt.manifest.version == 1:
         print("Not checked, as its root is of an early release: whether counters were watched where a row is narrowed "
               "later, how many stamps with only a group's time may belong in the span, and which disks were read early")
+    if excerpt.manifest.version < 4:
+        print("Not checked, as its root is of 0.7 or earlier: which of a stopped device's last stamps have a caution")
     if page.version == 4 and (tied := sum(row["basis"] in ("links", "trails") for row in rows)):
         print(f"Not checked: that nobody forged the trails on which the gaps of {tied} rows rest")
     if page.version < 3:

@@ -13,6 +13,7 @@ MAX_RECORD = 512 * 1024
 SIGN1_TAG = b"\xd2"
 CHOICE = -65537
 OWN_CLOCK_FAULT = 7
+BEFORE_HISTORY = 9
 EARLIER_CAPTURE = 19
 MAY_BE_RETRIES = 5
 ENTRY_KEYS = ["v", "log", "seq", "prev", "notes", "parts", "terms", "stamps", "follows"]
@@ -34,6 +35,8 @@ class Stamp(NamedTuple):
     era_name: bytes = b""
     may_be_a_retry: bool = False
     """So its event came no later than its time, and perhaps long before."""
+    before_history: bool = False
+    """Its device had forgotten that reading by the time that it was asked."""
 
 
 class Binding(NamedTuple):
@@ -56,6 +59,8 @@ class Entry(NamedTuple):
     binding: Binding | None
     stamps: list[Stamp]
     notes: list[tuple[int, bytes]]
+    follows: list[tuple[int, int, bytes]]
+    """The boot, length and last hash of earlier logs of stamps."""
     era_names: dict[int, bytes] = {}
     """That of its own era, by number, once it is `named`."""
 
@@ -115,7 +120,8 @@ def _stamp(value: Any, parts: list[bytes], version: int) -> Stamp:
                     _edges(group_interval), _edges(truth))
     used = [parts[_uint(index, len(parts) - 1)] for index in _list(uses, 0, len(parts))]
     return Stamp(_bytes(digest, 32), _int(reading), used, answer, _uint(era, 2**32 - 1), _label(label),
-                 reason == OWN_CLOCK_FAULT, reason == EARLIER_CAPTURE, data, urgent)
+                 reason == OWN_CLOCK_FAULT, reason == EARLIER_CAPTURE, data, urgent,
+                 before_history=reason == BEFORE_HISTORY)
 
 
 def read_entry(payload: bytes) -> Entry:
@@ -128,8 +134,8 @@ def read_entry(payload: bytes) -> Entry:
     require(seq or not any(prev), "the first entry of a log names one before it")
     notes = [(_uint(kind, 255), _bytes(body, 0, 8192))
              for kind, body in (_list(note, 2) for note in _list(fields["notes"], 0, 16))]
-    for earlier, size, head in (_list(item, 3) for item in _list(fields["follows"], 0, 16)):
-        _uint(earlier), _uint(size, 2**40 - 1), _bytes(head, 32)
+    follows = [(_uint(earlier), _uint(size, 2**40 - 1), _bytes(head, 32))
+               for earlier, size, head in (_list(item, 3) for item in _list(fields["follows"], 0, 16))]
     parts = [_bytes(part, 0, 16384) for part in _list(fields["parts"], 0, 15)]
     terms = _list(fields["terms"], 11 if version == 1 else 14)
     binding = None if version == 1 else Binding(_bytes(terms[11], 32), _uint(terms[12], 255), _int(terms[13]))
@@ -139,7 +145,8 @@ def read_entry(payload: bytes) -> Entry:
               for index, stamp in enumerate(stamps)]
     require(_uint(stream, 1) == 0 or not stamps, "a journal holds no stamps")
     return Entry(Start(_uint(device, MAX_DEVICES), _uint(boot)), stream, seq, prev, sha256(b"\0" + payload).digest(),
-                 _bytes(terms[0], 32), _uint(terms[1]), tuple(map(_int, terms[2:11])), binding, stamps, notes)
+                 _bytes(terms[0], 32), _uint(terms[1]), tuple(map(_int, terms[2:11])), binding, stamps, notes,
+                 follows)
 
 
 def read_envelope(record: bytes) -> tuple[Any, Any, bytes, bytes]:

@@ -6,22 +6,23 @@ from functools import cache, partial
 from typing import NamedTuple
 
 from . import early
-from .accusations import Accusations
 from .answer import Answer
 from .civil import show_time
 from .covers import covered_in
 from .entry import Entry, Stamp, read_entry, read_envelope
 from .excerpt import Excerpt
+from .flags import FlagBook, Occasion, stated_by
 from .hindsight import Clock, Hindsight
 from .manifest import ALL_TIME, DOUBTS, Finding
 from .names import named
 from .notes import Note, apply_note, covers, estimate, moment_of, open_note, spans_relied_on
 from .parts import SEAM
 from .receipts import Place, Receipt, read_receipt
-from .record import (check_entry, check_stamp, disowned, history_of, issuer_of, key_caution, number_now,
+from .record import (check_entry, check_stamp, disowned, history_of, is_sound, issuer_of, key_caution, number_now,
                      require_unrefuted, retry_caution, survey_for)
+from .spells import FLAG_DELAY
 from .trails import Moment
-from .tries import Scale, StampId, Tries, choose, fold, keys_in
+from .tries import StampId, Tries, choose, fold, keys_in, nearest_stamp
 from .wire import Bounds, Refused, Start, require
 
 BLOCK_PLACES = 32
@@ -104,8 +105,11 @@ class Evidence:
             self._find_keys(place)
         for finding in excerpt.manifest.findings:
             self._findings[finding.device, finding.boot].append(finding)
-        self._flags = Accusations((entry for place in sorted(self._entries) for entry in self._entries[place]),
-                                  excerpt.manifest.unheeded)
+        logs = defaultdict(list)
+        for entry in (each for place in sorted(self._entries) for each in self._entries[place]):
+            logs[entry.issuer, entry.stream].append(entry)
+        self._flags = FlagBook(logs, excerpt.roster, excerpted=True, unheeded=excerpt.manifest.unheeded,
+                               aftermath=0 if self._early else FLAG_DELAY)
         for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and version > 1):
             self._take_note(key, open_note(excerpt.store.rows[key], excerpt.roster))
         # A missing landmark also leaves counters unwatched, so that cause is named first.
@@ -116,10 +120,11 @@ class Evidence:
         voters = [each for each in passages if each.device in each.voters]
         self._clocks = {start: [(note, Clock(note.passage, voters, excerpt.roster.terms)) for note in notes
                                 if note.passage] for start, notes in self.notes.items()}
+        nearest = partial(nearest_stamp, self._entries, excerpt.roster, self._is_sound, any_counter=version < 5)
         self._tries = fold(((issuer_of(entry, excerpt.roster).keys[0].public, entry, index, key)
                             for entries in self._entries.values() for entry in entries[:1]
                             for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index)),
-                           partial(choose if version > 4 else early.choose_try, nearest=cache(self._nearest)))
+                           partial(choose if version > 4 else early.choose_try, nearest=cache(nearest)))
         for place, entries in self._entries.items():
             for entry in entries:
                 self._take_stamps(place, entry)
@@ -129,22 +134,8 @@ class Evidence:
         return [entry for place, entries in self._entries.items() for entry in entries
                 if place.stream and not self._disowned[entry.hash]]
 
-    def _nearest(self, number: int, boot: int, near: int, scale: Scale) -> Stamp | None:
-        """The start's sound stamp on that scale. One with a negative counter was captured before that start."""
-        holders = self._excerpt.roster.holders
-        places = sorted((abs(each.seq - near), each) for each in self._entries
-                        if each.boot == boot and holders(each.device) & holders(number))
-        return next((stamp for _, place in places for entry in self._entries[place]
-                     for index, stamp in enumerate(entry.stamps)
-                     if (stamp.counter >= 0 or self._version < 5) and scale(stamp) and self._is_sound(entry, index)),
-                    None)
-
     def _is_sound(self, entry: Entry, index: int) -> bool:
-        try:
-            check_stamp(entry, entry.stamps[index], self._excerpt.roster, [])
-        except Refused:
-            return False
-        return not self._disowned[entry.hash]
+        return not self._disowned[entry.hash] and is_sound(entry, index, self._excerpt.roster)
 
     def _take_record(self, place: Place, record: bytes) -> None:
         _, _, payload, signature = read_envelope(record)
@@ -191,7 +182,7 @@ class Evidence:
 
     def _is_unbroken(self, note: Note) -> bool:
         if self._excerpt.manifest.version == 1:
-            return all(span and not self._flags.doubt_counter(note.issuer.device, span)
+            return all(span and not self._flags.doubts_counter_within(note.issuer.device, span)
                        for span in spans_relied_on(note, self._excerpt.roster))
         readings = [*note.span, *(each.counter for each in note.landmarks)]
         stretch = self._excerpt.manifest.stretch(note.issuer, min(readings))
@@ -267,7 +258,7 @@ class Evidence:
             named = self._judgement(place, index)
             doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
                      or bool(self._disowned[entry.hash])
-                     or self._flags.convict(place.device, stamp.answer.interval, survey, roster.terms.tolerated_faults))
+                     or self._flags.convicted(place.device, Occasion(stated_by(entry), survey)))
             cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._disowned[entry.hash],
                         self._key_cautions[entry.hash], retry_caution(stamp)]
             answer, notes = self._narrow(entry.issuer, stamp)

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from hashlib import sha256
 
-from .beside_root import FORGED, is_borne_out, is_of_last_stamps
-from .manifest import BLIND_SPOTS, KINDS, LOSSES, OF_MINE, WHOLE_ARCHIVE, Finding, Manifest, Summary
+from .beside_root import FORGED, is_borne_out, may_lie_beside
+from .manifest import BLIND_SPOTS, LOSSES, OF_MINE, WHOLE_ARCHIVE, Finding, Manifest, Summary
 from .roster import read_roster
 from .store import Store
 from .wire import SECOND, Bounds, Reader, require
@@ -46,10 +46,10 @@ class Excerpt:
         """How far out of order a log may be."""
         self.on_its_word: list[Finding] = []
         """The findings that neither the root nor the evidence bears out. They change no order."""
-        if b"S\0" in self._rows:
-            self._take_unsealed(Reader(self._rows[b"S\0"]))
         for device, root in self.manifest.accounts.items():
             self._take_account(device, root, Reader(self._rows.get(b"F" + device.to_bytes(4, "big"), b"\0")))
+        if b"S\0" in self._rows:
+            self._take_unsealed(Reader(self._rows[b"S\0"]))
         require(self.manifest.roster_digest == sha256(self.roster_file).hexdigest(),
                 "the manifest names another roster")
         self.proven: dict[int, set[bytes]] = defaultdict(set)
@@ -70,7 +70,7 @@ class Excerpt:
         text = reader.take(reader.left())
         added = Manifest(text).findings
         require(text.startswith(NO_FINDINGS) and text.endswith(b"\n") and text.count(b"\n") == 2 + len(added)
-                and all(each.kind in KINDS if first else is_of_last_stamps(each) for each in added), FORGED)
+                and all(may_lie_beside(self.manifest, each) for each in added), FORGED)
         added = [each for each in added if each.kind != "key"]
         self.on_its_word = [each for each in added if not is_borne_out(each, self.store, self.roster)]
         self.manifest.findings += added

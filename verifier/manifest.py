@@ -97,7 +97,7 @@ class Manifest:
         self.tries: list[set[str]] = []
         """The ids of the tries of each event that has one with no date."""
         first, roster, *lines = (line.split("\t") for line in text.decode(errors="replace").split("\n"))
-        require(first in ([f"meshtime manifest {version}"] for version in (1, 2, 3)) and len(roster) == 3,
+        require(first in ([f"meshtime manifest {version}"] for version in (1, 2, 3, 4)) and len(roster) == 3,
                 "the manifest is of an unknown version")
         self.version = int(first[0][-1])
         self.roster_version, self.roster_digest = int(roster[1]), roster[2]

@@ -5,7 +5,6 @@ from hashlib import sha256
 from itertools import pairwise
 from typing import NamedTuple
 
-from .accusations import FLAG_DELAY
 from .answer import SYNCHRONIZED, Answer
 from .carry import LOWER, UPPER, Freedom, Point, Sample, drift, freedom, widening_ppb
 from .entry import Entry, Stamp, choose_stamp, read_entry, read_envelope, write_record
@@ -14,6 +13,7 @@ from .receipts import Place
 from .names import named
 from .record import check_entry, check_stamp, history_of
 from .roster import Roster
+from .spells import FLAG_DELAY
 from .trails import MAX_TIME, ROUND, Moment, trails_in
 from .wire import SECOND, Bounds, Reader, Start, require, signed_by
 

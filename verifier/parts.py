@@ -58,6 +58,8 @@ class Bearing(NamedTuple):
     baselines: dict[int, Sample]
     backed: int
     shift: int | None
+    relied_on: set[int]
+    """Less those that it left out."""
 
 
 class Opener(Reader):
@@ -171,7 +173,7 @@ class Opener(Reader):
         return self.bearing(backed, self.z(MAX_COUNTER) if flags & HAS_SHIFT else None)
 
     def bearing(self, backed: int, shift: int | None) -> Bearing:
-        bearing = Bearing(self.z(MAX_COUNTER), {}, {}, backed, shift)
+        bearing = Bearing(self.z(MAX_COUNTER), {}, {}, backed, shift, set())
         bits = self.mask(8)
         require(all(bit - 4 in bits for bit in bits if bit >= 4), "a bearing has a baseline with no bounds")
         width = age = 0
@@ -184,15 +186,17 @@ class Opener(Reader):
                 earlier = self.bounds_after(bounds.earliest - age, width)
                 require(abs(earlier.earliest - bounds.earliest + age) <= 2 * MAX_COUNTER, "a baseline is out of range")
                 bearing.baselines[ruler] = Sample(bearing.at - age, earlier)
-        self.skip_account()
+        self.read_account(bearing.relied_on)
         return bearing
 
-    def skip_account(self) -> None:
-        """Whom the issuer relied on and left out, from which nothing is derived."""
+    def read_account(self, devices: set[int]) -> None:
+        """Whom the issuer relied on and left out, from which no bound is derived."""
         widest = MAX_COUNTER // 100 + 1
         relied_on, has_feed = divmod(self.v(129), 2)
         self.v(widest) if has_feed else None
         for _ in range(relied_on):
-            self.v(MAX_DEVICES), self.v(widest), self.v(widest)
+            devices.add(self.v(MAX_DEVICES))
+            self.v(widest), self.v(widest)
         for _ in range(self.v(64)):
-            self.v(MAX_DEVICES), self.u(8)
+            devices.discard(self.v(MAX_DEVICES))
+            self.u(8)

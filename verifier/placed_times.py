@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
+from .civil import utc_is_known
 from .events import Event
 from .wire import Bounds
 
@@ -55,14 +56,23 @@ def shown_bounds(event: Event) -> Bounds | None:
     return answer.rough if answer.anchored else answer.true_interval or answer.rough or event.estimate
 
 
+def is_utc(event: Event) -> bool:
+    """Whether true time is proven to be within its `shown_bounds`."""
+    answer, shown = event.answer, shown_bounds(event)
+    return bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
+                and not event.stamp.may_be_a_retry and utc_is_known(shown.latest))
+
+
 def reach(at: int, bounds: Bounds) -> int:
     return max(at - bounds.earliest, bounds.latest - at)
 
 
-def _room(event: Event) -> tuple[Bounds, Bounds]:
+def _room(event: Event, version: int) -> tuple[Bounds, Bounds]:
     """Its time stays inside the first, and its half-width reaches both edges of the second."""
     own, shown = event.answer.rough or event.estimate or Bounds(0, 0), shown_bounds(event)
     tightest = shown if shown and own.earliest <= shown.earliest and shown.latest <= own.latest else own
+    if version > 7:
+        return own, tightest if is_utc(event) else own
     found = event.hindsight
     if (not found or found.width >= tightest.latest - tightest.earliest
             or not own.earliest <= sum(found.bounds) // 2 <= own.latest):
@@ -70,10 +80,15 @@ def _room(event: Event) -> tuple[Bounds, Bounds]:
     return Bounds(max(own.earliest, found.bounds.earliest), min(own.latest, found.bounds.latest)), found.bounds
 
 
-def placed_times(events: list[Event], gaps: list[Bounds | None]) -> list[Bounds | None]:
+def prints_hindsight(event: Event) -> bool:
+    """In a bundle of version 0.7."""
+    return event.hindsight is not None and _room(event, 7)[1] == event.hindsight.bounds
+
+
+def placed_times(events: list[Event], gaps: list[Bounds | None], version: int) -> list[Bounds | None]:
     """Each row's time is the middle of these. `gaps` are against the row above."""
     found = [event.answer.rough or event.estimate for event in events]
-    rooms = list(map(_room, events))
+    rooms = [_room(each, version) for each in events]
     ranges, tightest = [each for each, _ in rooms], [each for _, each in rooms]
     scales = _scales(events, gaps)
     mirrored = ({row: Bounds(-span.latest, -span.earliest) for row, span in scale.items()} for scale in scales)

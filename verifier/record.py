@@ -14,7 +14,7 @@ from .neighbours import LATE_KEY, RECEIPT, USUAL_AGE, Neighbours, at_stamp
 from .receipts import Place, Receipt, signing_key
 from .roster import Device, Key, Roster
 from .survey import Survey
-from .wire import SECOND, Start, counter, require, signed_by
+from .wire import SECOND, Refused, Start, counter, require, signed_by
 
 KEY_DATE_SLACK = 600 * SECOND
 
@@ -151,6 +151,15 @@ def check_stamp(entry: Entry, stamp: Stamp, roster: Roster, receipts: Iterable[R
     if (neighbours.most_backdated() or 0) > USUAL_AGE:
         cautions.append("neighbours first saw it long after its stated time")
     return neighbours, cautions
+
+
+def is_sound(entry: Entry, index: int, roster: Roster) -> bool:
+    """Whether the stamp's evidence gives its answer."""
+    try:
+        check_stamp(entry, entry.stamps[index], roster, [])
+    except Refused:
+        return False
+    return True
 
 
 def require_unrefuted(neighbours: Neighbours) -> None:

@@ -6,15 +6,16 @@ import re
 from base64 import b64encode
 from collections.abc import Iterable, Iterator
 
-from .arrange import Claims, in_order
-from .civil import show_time, utc_is_known
+from .arrange import Claims, Run, in_order
+from .civil import show_time
 from .entry import Entry
 from .events import Event
 from .names import group_text
 from .order import AFTER, BEFORE, CANNOT_TELL, Comparison, compare, witnessed
 from .pairs import Pairs
-from .placed_times import placed_times, reach, shown_bounds
+from .placed_times import is_utc, placed_times, prints_hindsight, reach, shown_bounds
 from .roster import Roster
+from .row_ends import RowEnds
 from .wire import Bounds, require
 
 Row = dict[str, str]
@@ -42,9 +43,7 @@ def _edges(earliest: str, latest: str, bounds: Bounds | None) -> dict[str, objec
 
 def _own_cells(event: Event, roster: Roster, zone: str, placed: Bounds | None) -> dict[str, object]:
     answer = event.answer
-    shown = shown_bounds(event)
-    proven = bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
-                  and not event.stamp.may_be_a_retry and utc_is_known(shown.latest))
+    shown, proven = shown_bounds(event), is_utc(event)
     if placed and shown:
         at = sum(placed) // 2
         proven = proven and reach(at, shown) // 2 <= reach(at, placed)
@@ -70,12 +69,23 @@ def _own_cells(event: Event, roster: Roster, zone: str, placed: Bounds | None) -
             **_edges(*WITNESSED_EDGES[1], event.witnessed.scales[2])}
 
 
+def _clock_of(event: Event) -> str | None:
+    answer = event.answer
+    clocks = {"estimate": event.estimate, "mesh": answer.interval, "true": answer.true_interval,
+              "group": answer.group_interval}
+    return next((name for name, bounds in clocks.items() if bounds), None)
+
+
 def _against(above: Event | None, event: Event, pairs: Pairs) -> dict[str, object]:
     order, gap, basis = pairs.compare(above, event) if above else ("", None, "")
     borne_out = above and order != CANNOT_TELL and witnessed(*((above, event) if order == BEFORE else (event, above)))
     return {"against_previous": {BEFORE: AFTER, AFTER: BEFORE}.get(order, order), "basis": basis,
             "order_witnessed": int(bool(borne_out)) if order in (BEFORE, AFTER) else None,
             **_edges("gap_least_ns", "gap_most_ns", gap)}
+
+
+def _rows_in_both(some: list[Run], others: list[Run]) -> int:
+    return sum(max(0, min(one.last, other.last) + 1 - max(one.first, other.first)) for one in some for other in others)
 
 
 class Timeline:
@@ -87,12 +97,14 @@ class Timeline:
         self._events = in_order(events, with_trails)
         self._numbers = [number for number, event in enumerate(self._events, 1) if not event.doubt]
         self._places = {number: at for at, number in enumerate(self._numbers)}
-        self._claims = Claims([event for event in self._events if not event.doubt], pairs)
+        sound = [event for event in self._events if not event.doubt]
+        self._claims = Claims(sound, pairs, RowEnds(sound, roster.terms.tick_ns) if version > 7 else None)
         self.rows: list[Row] = []
         neighbours = list(zip([None, *self._events], self._events))
         tightest = [with_trails.compare(above, event) if above and version > 4 else Comparison()
                     for above, event in neighbours]
-        times = placed_times(self._events, [each.gap for each in tightest]) if version > 5 else [None] * len(events)
+        times = (placed_times(self._events, [each.gap for each in tightest], version) if version > 5
+                 else [None] * len(events))
         for number, ((above, event), (_, gap, basis), placed) in enumerate(zip(neighbours, tightest, times), 1):
             cells: dict[str, object] = {"row": number}
             cells |= _own_cells(event, roster, zone, placed) | _against(above, event, pairs)
@@ -106,6 +118,9 @@ class Timeline:
                 cells["hindsight"] = event.hindsight and f"{event.hindsight.name:032x}"
                 cells |= _edges("hindsight_earliest_ns", "hindsight_latest_ns",
                                 event.hindsight and event.hindsight.bounds)
+            if version > 7:
+                cells["clock"] = "UTC" if cells["utc"] else _clock_of(event)
+                cells["no_later_than"] = int(event.stamp.may_be_a_retry)
             self.rows.append({column: "" if cell is None else str(cell) for column, cell in cells.items()})
 
     def _order_cells(self, at: int | None) -> tuple[object, ...]:
@@ -117,6 +132,14 @@ class Timeline:
         runs = (f"{numbers[first]}{f'..{numbers[last]}' * (last > first)}{'?' * (not exact)}"
                 for first, last, exact in claims.unordered[at])
         return after, after_all, int(not after), held, own, " ".join(runs)
+
+    def count_overclaims(self, roster: Roster) -> int:
+        """How many rows claim an order, or a hindsight time, that today's rules do not give."""
+        sound = [event for event in self._events if not event.doubt]
+        today = Claims(sound, Pairs(roster, ()), RowEnds(sound, roster.terms.tick_ns))
+        rows = {number for number, now, then in zip(self._numbers, today.unordered, self._claims.unordered)
+                if _rows_in_both(now, then) < _rows_in_both(now, now)}
+        return len(rows | {number for number, event in enumerate(self._events, 1) if prints_hindsight(event)})
 
     def _false_orders(self, number: int, row: Row) -> Iterator[str]:
         """A bundle of version 1 searched less far, so its rows may claim less than they could."""

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple, TypeVar
 
-from .answer import Scales
+from .answer import SYNCHRONIZED, Scales
 from .carry import stretched
 from .entry import Entry
 from .first_parts import MAX_DEVICE
@@ -49,8 +49,17 @@ class Logged(NamedTuple):
         return tag_of(self.start)
 
 
+class Sighting(NamedTuple):
+    """What a trail shows of its device's counter."""
+
+    moment: Moment
+    synchronized: bool
+    links: list[Tag]
+
+
 class _Trail(NamedTuple):
     moment: Moment
+    synchronized: bool
     time: int | None
     links: list[tuple[Tag, int, Bounds]]
     """When a neighbour's counter was exactly that, the device's was within the bounds."""
@@ -103,7 +112,7 @@ def _read_trails(reader: Reader, name_bits: int, entry: Entry) -> Iterator[_Trai
             tag, leads, whens = named[index]
             links.append((tag, counter + 1000 * leads.next(), whens.next(counter)))
         yield _Trail(Moment(counter, (era, entry.era_names.get(era, b"")), group if flags & 16 else 0, scales),
-                     near if group else None, links)
+                     flags & 3 == SYNCHRONIZED, near if group else None, links)
     require(not reader.left(), "bytes follow the last trail")
 
 
@@ -135,15 +144,24 @@ def _usable(start: Start, links: Iterable[tuple[Tag, Bounds]]) -> dict[Tag, Boun
     return dict(first.values())
 
 
-def _read_first_trail(reader: Reader, entry: Entry) -> Iterator[Moment]:
-    _, flags, its_boot, counter, group = reader.v(2), reader.v(31), reader.u(64), reader.z(), reader.u(64)
+def _read_first_trail(reader: Reader, entry: Entry, boot: int) -> Iterator[Sighting]:
+    status, flags, its_boot, counter, group = reader.v(2), reader.v(31), reader.u(64), reader.z(), reader.u(64)
     near = reader.v() * ROUND
     mesh = reader.bounds(near) if flags & 2 else None
     if mesh:
         reader.v()
-    if its_boot == entry.issuer.boot:
-        yield Moment(counter, (0, entry.era_names.get(0, b"")), group if flags & 4 else 0,
-                     (mesh, reader.bounds(near) if flags & 4 else None, reader.bounds(near) if flags & 8 else None))
+    scales = mesh, reader.bounds(near) if flags & 4 else None, reader.bounds(near) if flags & 8 else None
+    if flags & 16:
+        reader.z(), reader.bounds()
+    links = []
+    for _ in range(reader.v(64)):
+        links.append(tag_of(Start(reader.v(MAX_DEVICE), reader.u(64))))
+        reader.z()
+        for _ in range(2 + len(reader.mask(2))):  # The points of a crossing.
+            reader.z(), reader.z()
+    if its_boot == boot == entry.issuer.boot:
+        yield Sighting(Moment(counter, (0, entry.era_names.get(0, b"")), group if flags & 4 else 0, scales),
+                       status == SYNCHRONIZED, links)
 
 
 def _well_formed(read: Iterator[T]) -> list[T]:
@@ -154,24 +172,31 @@ def _well_formed(read: Iterator[T]) -> list[T]:
         return []
 
 
-def _moments(reader: Reader, entry: Entry) -> Iterator[Moment]:
+def _sightings(reader: Reader, entry: Entry, boot: int) -> Iterator[Sighting]:
     if (version := reader.u(8)) == 1:
-        yield from _read_first_trail(reader, entry)
-    elif version in NAME_BITS and reader.u(64) == entry.issuer.boot:
-        yield from (each.moment for each in _read_trails(reader, NAME_BITS[version], entry))
+        yield from _read_first_trail(reader, entry, boot)
+    elif version in NAME_BITS and reader.u(64) == boot:
+        for moment, synchronized, _, links in _read_trails(reader, NAME_BITS[version], entry):
+            yield Sighting(moment, synchronized, [tag for tag, _, _ in links])
+
+
+def sightings_in(entry: Entry, boot: int | None = None) -> list[Sighting]:
+    """Of its own start, or of an earlier one that lost power before it signed them."""
+    return [each for kind, body in entry.notes if kind == TRAIL
+            for each in _well_formed(_sightings(Reader(body), entry, entry.issuer.boot if boot is None else boot))]
 
 
 def trails_in(entry: Entry) -> list[Moment]:
     """The answers in the trails of the entry's own start."""
-    return [each for kind, body in entry.notes if kind == TRAIL for each in _well_formed(_moments(Reader(body), entry))]
+    return [each.moment for each in sightings_in(entry)]
 
 
 def _logged(kind: int, reader: Reader, entry: Entry, slope: int) -> Iterator[Logged]:
     version, start = reader.u(8), Start(entry.issuer.device, reader.u(64))
     if (kind, version) == (DENSE, 1):
         yield from _read_dense(reader, start)
-    for moment, time, links in (_read_trails(reader, NAME_BITS[version], entry)
-                                if kind == TRAIL and version in NAME_BITS else ()):
+    for moment, _, time, links in (_read_trails(reader, NAME_BITS[version], entry)
+                                   if kind == TRAIL and version in NAME_BITS else ()):
         at = moment.counter
         restated = ((tag, Bounds(*(theirs + edge for edge in stretched(at - last, at - first, slope))))
                     for tag, theirs, (first, last) in links if first - SECOND <= at <= last + SECOND)

@@ -1,10 +1,12 @@
 """Folds the tries of one retry key into one event: "Tries" in docs/formats-inquiry.md."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from .entry import Entry, Stamp
+from .receipts import Place
+from .roster import Roster
 from .wire import Bounds
 
 RETRY_KEYS = 2
@@ -51,6 +53,15 @@ SCALES: tuple[Scale, Scale] = (lambda stamp: stamp.answer.interval, lambda stamp
 
 def _captured_in(entry: Entry, index: int) -> int | None:
     return next((int.from_bytes(row[:8], "big") for head, row in _rows_in(entry) if head == CAPTURE_ROW + index), None)
+
+
+def nearest_stamp(entries: Mapping[Place, list[Entry]], roster: Roster, is_sound: Callable[[Entry, int], bool],
+                  number: int, boot: int, near: int, scale: Scale, any_counter: bool = False) -> Stamp | None:
+    """The start's sound stamp on that scale. One with a negative counter was captured before that start."""
+    places = sorted((abs(each.seq - near), each) for each in entries
+                    if each.boot == boot and roster.holders(each.device) & roster.holders(number))
+    return next((stamp for _, place in places for entry in entries[place] for index, stamp in enumerate(entry.stamps)
+                 if (stamp.counter >= 0 or any_counter) and scale(stamp) and is_sound(entry, index)), None)
 
 
 def choose(tries: Group, nearest: Callable[[int, int, int, Scale], Stamp | None]) -> Tries:

@@ -202,8 +202,7 @@ class AuditReport {
 Archive open_audited(const Arguments& arguments) {
   const std::filesystem::path path = arguments.text("ARCHIVE");
   if (!is_bundle(path)) return open_archive(arguments, "ARCHIVE");
-  if (const std::set<std::string> unchecked = check_bundle(path, jobs_of(arguments)); !unchecked.empty())
-    warn(printable(fmt::format("not checked, and no part of the evidence: {}", fmt::join(unchecked, ", "))));
+  for (const std::string& warning : check_bundle(path, jobs_of(arguments))) warn(printable(warning));
   Archive excerpt(path / kExcerptFile, given_roster(arguments));
   check_authority(arguments, *excerpt.roster());
   return excerpt;

@@ -127,6 +127,8 @@ constexpr std::array kReleases{
     Release{Edition::of_0_6, 5, "1289d2f42c1e17b919b7b24cd5a81465090b507e6e1b14d3d2efa1946b5ce161",
             "f296abf12262818b206fa5437bc31b3c58b3492154f2a0f5d5422f7518a57669"},
     Release{Edition::before_hindsight, 6, "822c02b43c74d0f401b36de12a6a75daaa04e9d7b33981c00ede1eaf0e8ccc8d",
+            "f296abf12262818b206fa5437bc31b3c58b3492154f2a0f5d5422f7518a57669"},
+    Release{Edition::of_0_7, 7, "53b744eec92adafdf50a06a0628569936f25f5014b438b5f737e0786c229051c",
             "f296abf12262818b206fa5437bc31b3c58b3492154f2a0f5d5422f7518a57669"}};
 
 /// A long audit is sorted only in batches.
@@ -186,7 +188,10 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads, Edition ed
                  edition == Edition::of_0_5   ? Believed::every_link
                  : edition == Edition::of_0_6 ? Believed::possible_links
                                               : Believed::surveyed_links);
+  const bool is_outdated = edition != Edition::of_0_5 && edition != Edition::current;
+  const auto today = is_outdated ? arrange(events.verified, &pairs) : std::vector<TimelineRow>();
   const std::vector<TimelineRow> rows = arrange(std::move(events.verified), &pairs, edition);
+  made.overclaims = count_overclaims(rows, today);
   const std::string name = "an excerpt, whose SHA-256 is " + to_hex(digest_file(excerpt.path()));
   const Heading heading = heading_of(excerpt, name, query, events, made.verdict);
   made.files[kTableFile] = timeline_csv(rows, zone(), edition);
@@ -204,7 +209,7 @@ bool is_bundle(const fs::path& folder) {
                                  : fs::exists(folder / kExcerptFile);
 }
 
-std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) {
+std::vector<std::string> check_bundle(const fs::path& folder, std::size_t threads) {
   if (Archive::exists(folder))
     throw NotProven("it has the files of both a bundle and an archive, which must be kept apart");
   const Archive excerpt(folder / kExcerptFile);
@@ -222,7 +227,17 @@ std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) 
   const std::string theirs = leap_list_words(follow_settings(page));
   const std::string ours = leap_list_words(leap_list().expires / kSecond);
   Bundled wanted = describe_excerpt(excerpt, threads, edition);
-  std::set<std::string> unchecked = require_nothing_added(folder, wanted);
+  std::vector<std::string> warnings;
+  if (const std::set<std::string> unchecked = require_nothing_added(folder, wanted); !unchecked.empty())
+    warnings.push_back(fmt::format("not checked, and no part of the evidence: {}", fmt::join(unchecked, ", ")));
+  if (excerpt.cut()->manifest.version < 4)
+    warnings.emplace_back("not checked, as its root is of 0.7 or earlier: which of a stopped device's last stamps have a caution");
+  if (wanted.overclaims > 0) {
+    warnings.push_back(fmt::format(
+        "{} rows give hindsight time as mesh time, or an order that rests on a third device's word, as their "
+        "release did. `meshtime timeline excerpt` gives what is proven",
+        wanted.overclaims));
+  }
   for (auto& [name, text] : wanted.files) {
     if (name == kPageFile || name == kCoverFile) text.replace(text.find(ours), ours.size(), theirs);
     const std::string stated = text_of(folder / name);
@@ -239,7 +254,7 @@ std::set<std::string> check_bundle(const fs::path& folder, std::size_t threads) 
             ? ""
             : fmt::format(". Its writer had another list of leap seconds, so {}", kOtherVerifier)));
   }
-  return unchecked;
+  return warnings;
 }
 
 }  // namespace meshtime::cli

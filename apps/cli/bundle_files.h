@@ -13,6 +13,7 @@ struct Bundled {
   std::size_t events = 0;
   AuditVerdict verdict;
   std::vector<inquiry::Finding> missing;
+  std::size_t overclaims = 0;  ///< See `count_overclaims`.
 };
 
 Bundled describe_excerpt(const inquiry::Archive& excerpt, std::size_t threads,
@@ -20,8 +21,8 @@ Bundled describe_excerpt(const inquiry::Archive& excerpt, std::size_t threads,
 
 bool is_bundle(const std::filesystem::path& folder);
 /// Works out every file again. Throws NotProven if one differs or was added, and BadInput if the bundle needs
-/// the second verifier. It leaves the bundle's zone in use. Returns the names of what it could not check: a
-/// desktop's own files, and code that is not this release's.
-std::set<std::string> check_bundle(const std::filesystem::path& folder, std::size_t threads);
+/// the second verifier. It leaves the bundle's zone in use. Returns warnings of what it could not check, and
+/// of what an earlier release claimed that is not proven.
+std::vector<std::string> check_bundle(const std::filesystem::path& folder, std::size_t threads);
 
 }  // namespace meshtime::cli

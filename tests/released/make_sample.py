@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from rig import BUILD, SOURCE, Mine, archived, ask, must, run, text, until
+from rig.lab import write_mine
 from rig.surface import events, mirror_once, one_gateway
 
 
@@ -73,6 +74,22 @@ def accident(folder: Path) -> None:
     shutil.rmtree("mine")
 
 
+def split(folder: Path) -> None:
+    """A fall while the mine slews to its feeds, so that hindsight time and mesh time are far apart."""
+    os.chdir(folder)
+    scenario = write_mine(folder, "drive,portal,,690", """seed = 1
+duration_s = 440
+settle_s = 60
+anchor = {where = "portal", devices = 3}
+event = [{at_s = 0, do = "anchor_down", for_s = 60}, {at_s = 198, do = "cut", where = "drive@195", for_s = 150},
+    {at_s = 205, do = "burst", stamps_each = 1, within_s = 0.01, every_s = 25, times = 4}]
+""")
+    must(BUILD / "bin/meshtime-lab", "sim", scenario, "--keep-disks", "--out", "mine")
+    text("collect", "archive", "mine/devices", "--roster", "mine/roster")
+    inquire("archive", "--from", "2027-01-15T08:00Z", "--to", "08:10Z")
+    shutil.rmtree("mine")
+
+
 def surface(folder: Path) -> None:
     """A mirror whose first stamps are on a shelf, and a consumer that stopped among those."""
     os.chdir(folder)
@@ -96,7 +113,8 @@ def surface(folder: Path) -> None:
 
 
 def case(folder: Path) -> None:
-    for make in (daemons, accident, surface):
+    samples = (daemons, accident, split, surface)
+    for make in samples:
         (folder / make.__name__).mkdir()
         make(folder / make.__name__)
-    must("tar", "-cJf", os.environ["SAMPLE"], "-C", folder, "daemons", "accident", "surface")
+    must("tar", "-cJf", os.environ["SAMPLE"], "-C", folder, *(make.__name__ for make in samples))

@@ -35,6 +35,17 @@ std::vector<Interval<MeshTime>> times_accused(Rows& excerpt, DeviceId device) {
 
 }  // namespace
 
+bool may_lie_beside(const Manifest& manifest, const Finding& finding) {
+  if (!is_of_last_stamps(finding)) return manifest.version == 1;
+  const auto share = manifest.shares.find(finding.log.device);
+  const auto is_displaced = [&](const Finding& sealed) {
+    return sealed.kind == finding.kind && sealed.log == finding.log && sealed.first <= finding.last &&
+           finding.first <= sealed.last;
+  };
+  return manifest.version < 4 &&
+         (share == manifest.shares.end() || std::ranges::none_of(share->second.findings, is_displaced));
+}
+
 Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster) {
   // It says only that evidence is lacking, and changes no order.
   if (is_of_last_stamps(finding)) return Backing::evidence;

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "archive/rows.h"
-#include "inquiry/findings.h"
+#include "inquiry/custody/manifest.h"
 
 namespace meshtime::inquiry {
 
@@ -14,7 +14,11 @@ enum class Backing : std::uint8_t {
   forged,
 };
 
-/// For a finding beside a root of version 1. Only one of last stamps is put beside any other.
+/// Only what the manifest's writer did not look for, and no caution on last stamps that would be shown in
+/// place of a sealed one.
+bool may_lie_beside(const Manifest& manifest, const Finding& finding);
+
+/// For a finding that may lie beside the root.
 Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster);
 
 }  // namespace meshtime::inquiry

@@ -5,7 +5,6 @@
 #include "device/roster/signed_roster.h"
 #include "inquiry/custody/beside_root.h"
 #include "inquiry/issuers.h"
-#include "inquiry/judge/last_stamps.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -40,9 +39,8 @@ void read_unsealed_part(ByteView bytes, Rows& file, const Roster& roster, Cut& c
   if (!std::ranges::equal(unsealed_part(cut), bytes) || (cut.manifest.version > 1 && cut.overlooked > 0))
     throw NotProven("what the excerpt has beside its root is damaged");
   for (Finding& finding : std::exchange(cut.added, {})) {
-    const Backing backing = cut.manifest.version == 1 || is_of_last_stamps(finding)
-                                ? backing_of(finding, file, roster)
-                                : Backing::forged;
+    const Backing backing =
+        may_lie_beside(cut.manifest, finding) ? backing_of(finding, file, roster) : Backing::forged;
     if (backing == Backing::forged)
       throw NotProven("the excerpt has a finding with no evidence, which no root covers: " +
                       finding.subject());
@@ -153,14 +151,14 @@ std::optional<ExcerptHeader> read_excerpt_header(Rows& file) {
   if (header[0] == 1) return read;
   Cut& cut = read.cut.emplace(read_cut(row_at(file, table_key(kCutTable)).value_or(Bytes())));
   cut.selection.former = FormerNumbers(*read.roster).of(cut.selection.devices);
-  if (const auto unsealed = row_at(file, unsealed_key()))
-    read_unsealed_part(*unsealed, file, *read.roster, cut);
   for (auto& [device, share] : cut.manifest.shares) {
     if (share.account &&
         !take_shown_account(row_at(file, device_key(kAccountTable, device)).value_or(Bytes()), device, share,
                             cut.selection))
       throw NotProven("findings that the excerpt's root covers were changed or left out");
   }
+  if (const auto unsealed = row_at(file, unsealed_key()))
+    read_unsealed_part(*unsealed, file, *read.roster, cut);
   return read;
 }
 

@@ -212,12 +212,6 @@ bool owns_up_to(const Manifest& manifest, const Finding& finding) {
   });
 }
 
-/// The releases that wrote version 1 had looser rules, and so had 0.6 for last stamps, so the excerpt has it
-/// beside such a manifest.
-bool is_new_to(const Manifest& manifest, const Finding& finding) {
-  return (manifest.version == 1 || is_of_last_stamps(finding)) && !owns_up_to(manifest, finding);
-}
-
 /// What an earlier release did not look for is no lie, and readers say that such a root cannot show it.
 bool looked_for(const Manifest& manifest, const Finding& finding) {
   const FindingKind kind = finding.kind;
@@ -352,7 +346,7 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
     std::vector<Finding> added;
     std::vector<Finding> owed;
     for (const Finding& finding : bearing) {
-      const bool beside = is_new_to(*seal.manifest, finding) &&
+      const bool beside = may_lie_beside(*seal.manifest, finding) && !owns_up_to(*seal.manifest, finding) &&
                           backing_of(finding, excerpt, *archive.roster()) == Backing::evidence;
       (beside ? added : owed).push_back(finding);
     }

@@ -76,7 +76,8 @@ struct Manifest {
   std::vector<Provenance> sources;  ///< Empty in an excerpt under version 3.
   SourceList source_list{sources};
   std::map<DeviceId, Share> shares;
-  int version = 3;
+  /// Version 4 has the form of 3, and says that its writer looked for unchecked last stamps.
+  int version = 4;
   bool astray = false;  ///< See `FlagBook::is_astray`.
   std::optional<Extension> extends;
 

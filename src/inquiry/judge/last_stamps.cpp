@@ -14,10 +14,9 @@ namespace {
 constexpr Nanos kPrompt = 20 * kMillisecond;
 /// A quiet device signs a head one silence later than it could, and that has two more to reach a gateway.
 constexpr Nanos kSilencesOfAHeadsWay = 3;
-constexpr std::string_view kOpening =
-    "its device may have stopped before neighbours could check its clock again";
-constexpr std::string_view kEnding =
-    " (nothing here shows yet that it ran on), so it can have been as late as they first saw it";
+constexpr std::string_view kDetail =
+    "its device may have stopped before neighbours could check its clock again (nothing here shows yet that it "
+    "ran on), so it can have been as late as they first saw it";
 
 /// By the later instant, the device or its neighbours would have found a fault that came before the first.
 template <class T>
@@ -39,7 +38,7 @@ Nanos age_by(const Receipt& receipt, const Entry& entry) {
 }  // namespace
 
 bool is_of_last_stamps(const Finding& finding) {
-  return finding.kind == FindingKind::unwitnessed && finding.detail.starts_with(kOpening);
+  return finding.kind == FindingKind::unwitnessed && finding.detail == kDetail;
 }
 
 void LastStamps::take(const Entry& entry, const std::vector<Receipt>& receipts, const MineRules& rules) {
@@ -86,7 +85,7 @@ void LastStamps::report(const LogId& log, const FlagBook& flags, std::optional<M
       continue;
     if (was_cut_short_ || (can_be_closed && is_checked(time, std::optional(reached), rules)))
       runs.add(
-          {log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kOpening).append(kEnding)});
+          {log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kDetail)});
   }
   runs.flush();
 }

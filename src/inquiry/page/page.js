@@ -34,7 +34,7 @@ function eventsWords() {
   const [device, label, only] = FILTERS.map((id) => field(id).value);
   return `${count(view.rows.length)} ${view.rows.length === 1 ? 'event' : 'events'}` +
       (device ? ` from ${device}` : '') + (label ? ` with "${label}" in the label` : '') +
-      (ONLY_WORDS.get(only) ?? '');
+      (ONLY_WORDS.get(only) ?? '').replace(' are ', view.rows.length === 1 ? ' is ' : ' are ');
 }
 
 /**
@@ -46,8 +46,8 @@ function draw(start, most) {
   drawRows(rows);
   const all = eventsWords();
   return rows.length === view.rows.length ?
-      `all ${all}` :
-      `${count(start + 1)} to ${count(start + rows.length)} of the ${all}`;
+      (rows.length > 1 ? `all ${all}` : all) :
+                         `${count(start + 1)} to ${count(start + rows.length)} of the ${all}`;
 }
 
 /** @param {number} start */
@@ -75,7 +75,7 @@ function filter(start = 0) {
   const sound = new SoundRows(view.rows);
   byId('first').textContent = `This page lists ${eventsWords()}. ${firstWords(sound)}`;
   byId('unordered').textContent =
-      [sound.rows.length > 1 ? unorderedWords(sound) : '', hiddenWords(sound)].join(' ').trim();
+      [sound.rows.length > 1 ? unorderedWords(sound) : '', hiddenWords(view.rows, sound)].join(' ').trim();
   show(start);
 }
 
@@ -137,8 +137,9 @@ function jump() {
 /** How far UTC may be from the times that are not called UTC, where anything is known of it. */
 function utcWords() {
   const offsets = allRows.flatMap(
-      ({utc, doubt, at, spans: {truth}}) =>
-          truth && !utc && !doubt ? [[Number(truth.from - at), Number(truth.from - at) + truth.width]] : []);
+      ({utc, doubt, noLaterThan, at, spans: {truth}}) => truth && !utc && !doubt && !noLaterThan ?
+          [[Number(truth.from - at), Number(truth.from - at) + truth.width]] :
+          []);
   if (!offsets.length) return '';
   const [least, most] = offsets.reduce((a, b) => [Math.min(a[0], b[0]), Math.max(a[1], b[1])]);
   const signed = (/** @type {number} */ ns, /** @type {boolean} */ up) =>

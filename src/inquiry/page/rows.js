@@ -50,7 +50,8 @@ function toRow(cells, index) {
   };
   const [mine, ofGroup, truth, hindsight] = ['', 'group_', 'true_', 'hindsight_'].map(span);
   const outer = mine ?? truth ?? ofGroup;
-  const tight = hindsight ?? (outer && ofGroup && ofGroup.width < outer.width ? ofGroup : outer);
+  const tight = [ofGroup, hindsight].reduce(
+      (best, next) => best && next && next.width < best.width ? next : best, outer);
   const halfWidth = Number(cell('half_width_ns'));
   return {
     number: index + 1,
@@ -63,8 +64,9 @@ function toRow(cells, index) {
     spans: {mine, ofGroup, truth, hindsight},
     at: BigInt(cell('time_ns')),
     /** The range that its time is in. */
-    shown: hindsight && outer && 2 * halfWidth < outer.width && hindsight.width < outer.width ? hindsight :
-                                                                                                outer,
+    shown: outer,
+    /** Its stamp may be a retry, so its event may have come any time sooner. */
+    noLaterThan: cell('no_later_than') === '1',
     utc: /(Z|[+-]\d\d:\d\d)$/.test(cell('time')),
     tight,
     outer: tight === outer ? null : outer,

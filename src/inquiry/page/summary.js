@@ -116,9 +116,10 @@ function unorderedWords(sound) {
 
 /**
  * What a filter hides of the order.
+ * @param {Row[]} rows Those that it shows.
  * @param {SoundRows} sound
  */
-function hiddenWords(sound) {
+function hiddenWords(rows, sound) {
   const shown = new Set(sound.rows);
   const hidden = new SoundRows(allRows.filter((row) => !shown.has(row)));
   const sides = [openPairs(sound, hidden, () => true), openPairs(hidden, sound, () => true)];
@@ -127,7 +128,15 @@ function hiddenWords(sound) {
       sides.flatMap((side) => side.named).sort((a, b) => a[0].number - b[0].number).slice(0, MOST_NAMED);
   const words = named.map(
       (pair) => pair.map((row) => shown.has(row) ? `row ${count(row.number)}` : rowName(row)).join(' and '));
-  return pairs ? `Pairs with an event that is not shown, and no proven order: ${count(pairs)}. They are ${
-                     words.join('; ')}${pairs > named.length ? '; and others, which their rows name' : ''}.` :
-                 '';
+  const open = pairs ?
+      `Pairs with an event that is not shown, and no proven order: ${count(pairs)}. They are ${
+          words.join('; ')}${pairs > named.length ? '; and others, which their rows name' : ''}.` :
+      '';
+  const listed = new Set(rows);
+  const unplaced = allRows.filter((row) => (row.doubt || !row.time) && !listed.has(row));
+  if (!rows.length || !unplaced.length) return open;
+  return `${
+      open} Events that are not shown, and may have been earlier as they are in doubt or have no time: ${
+      count(unplaced.length)}. They are ${unplaced.slice(0, MOST_NAMED).map(rowName).join(', ')}${
+      unplaced.length > MOST_NAMED ? ', and others' : ''}.`;
 }

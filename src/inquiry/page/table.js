@@ -50,7 +50,7 @@ function timeCell(row) {
   if (!row.shown) return element('td', 'time', 'No time is known');
   const {mine, ofGroup, truth, hindsight} = row.spans;
   const clocks = new Map([
-    [mine, 'mine clock'], [hindsight, 'mine clock in hindsight'], [truth, 'true time'],
+    [mine, 'mine clock'], [hindsight, 'hindsight clock'], [truth, 'true time'],
     [ofGroup, `group ${groupNumbers.get(row.cell('group'))}'s clock`]
   ]);
   const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : `${clocks.get(row.shown)}, not UTC`;
@@ -62,20 +62,27 @@ function timeCell(row) {
           [element('small', 'other', ...rangeWords(row, span), `, ${clock}`)] :
           []);
   return element(
-      'td', 'time', element('b', '', time), within,
+      'td', 'time', row.noLaterThan ? 'No later than ' : '', element('b', '', time), within,
       element('small', '', date + (row.cell('reconciled') === '1' ? ', narrowed later' : '')), ...others);
 }
 
 /**
- * Turns the escapes of UTF-8 back into their characters, if all of it is UTF-8 and they are safe to show.
+ * Turns escapes back into their characters, if all of it is UTF-8 and they are safe to show. A tab or a line
+ * break is a space. A backslash stays escaped only where it could be taken for an escape.
  * @param {string} escaped
  */
 function readable(escaped) {
   try {
-    return escaped.replace(/(\\x[89a-f][0-9a-f])+/g, (run) => {
-      const text = decodeURIComponent(run.replace(/\\x/g, '%'));
-      return /[\p{C}\p{Zl}\p{Zp}]/u.test(text) ? run : text;
-    });
+    return escaped
+        .replace(
+            /(\\x[89a-f][0-9a-f])+/g,
+            (run) => {
+              const text = decodeURIComponent(run.replace(/\\x/g, '%'));
+              return /[\p{C}\p{Zl}\p{Zp}]/u.test(text) ? run : text;
+            })
+        .replace(/(\\x0[9ad])+/g, ' ')
+        .replace(/\\x5c(?!x[0-9a-f]{2})/g, '\\')
+        .trim();
   } catch {
     return escaped;
   }
@@ -95,7 +102,8 @@ function cargo(row) {
 function drawRow(row, axis) {
   const group = row.tight && row.tight === row.spans.ofGroup && groupNumbers.size > 1 ?
       [element('small', '', `group ${groupNumbers.get(row.cell('group'))}`)] :
-      [];
+      row.tight && row.tight === row.spans.hindsight ? [element('small', '', 'hindsight clock')] :
+                                                       [];
   const line = element(
       'tr', row.doubt ? 'row doubt' : 'row', element('td', '', count(row.number)), timeCell(row),
       element(

@@ -94,14 +94,15 @@ struct Room {
   Span tightest;  ///< Its half-width reaches both edges.
 };
 
-std::optional<Room> room_of(const Timing& timing) {
+std::optional<Room> room_of(const Timing& timing, Edition edition) {
   const auto own = timing.estimate ? timing.estimate : rough_interval(timing.answer);
   const auto shown = shown_time(timing);
   if (!own || !shown) return std::nullopt;
   const Span range = in_nanos(*own);
   // Bounds on true time that are inside the range say more than it, as while the mine is slewed to them.
-  const Room room{range, range.holds(shown->bounds) ? shown->bounds : range};
-  if (!timing.hindsight) return room;
+  const bool is_current = edition == Edition::current;
+  const Room room{range, range.holds(shown->bounds) && (shown->utc || !is_current) ? shown->bounds : range};
+  if (is_current || !timing.hindsight) return room;
   const Span hindsight = in_nanos(timing.hindsight->bounds);
   if (hindsight.width() >= room.tightest.width() || !range.contains(hindsight.middle())) return room;
   return Room{{std::max(range.earliest, hindsight.earliest), std::min(range.latest, hindsight.latest)},
@@ -125,7 +126,7 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
   std::vector<Nanos> less_latest;  // These two are negated, so that lowering is raising.
   std::vector<Nanos> less_earliest;
   for (const TimelineRow& row : rows) {
-    const auto [range, tightest] = room_of(row.event.timing).value_or(Room{});
+    const auto [range, tightest] = room_of(row.event.timing, edition).value_or(Room{});
     times.push_back(tightest.middle());
     less_latest.push_back(-range.latest);
     less_earliest.push_back(-range.earliest);
@@ -137,7 +138,7 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
     times[row] = std::min(times[row], latest.emplace_back(-less_latest[row]));
   raise_until_in_order(scales, times, latest);
   for (std::size_t row = 0; row < rows.size(); ++row) {
-    const auto room = room_of(rows[row].event.timing);
+    const auto room = room_of(rows[row].event.timing, edition);
     const auto shown = shown_time(rows[row].event.timing);
     if (!room || !shown) continue;
     const Nanos at = times[row];
@@ -149,11 +150,18 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
   }
 }
 
+bool prints_hindsight(const Timing& timing) {
+  const auto room = room_of(timing, Edition::of_0_7);
+  return room && timing.hindsight && room->tightest == in_nanos(timing.hindsight->bounds);
+}
+
 std::optional<UtcDoubt> utc_doubt(std::span<const TimelineRow> rows) {
   std::optional<UtcDoubt> doubt;
   for (const TimelineRow& row : rows) {
-    const auto& truth = row.event.timing.answer.true_interval;
-    if (!row.time || row.time->utc || row.event.timing.in_doubt || !truth || !in_range(truth)) continue;
+    const Timing& timing = row.event.timing;
+    const auto& truth = timing.answer.true_interval;
+    if (!row.time || row.time->utc || timing.in_doubt || timing.no_later_than || !truth || !in_range(truth))
+      continue;
     const Span offset{truth->earliest.ns - row.time->at, truth->latest.ns - row.time->at};
     doubt = doubt ? UtcDoubt{doubt->rows + 1, doubt->offset.hull(offset)} : UtcDoubt{1, offset};
   }

@@ -9,7 +9,10 @@ namespace meshtime::inquiry {
 /// which is proven later has an earlier time. verifier/placed_times.py must find the same.
 void place_times(std::span<TimelineRow> rows, Edition edition);
 
-/// Of the rows whose time is not called UTC, though they have bounds on true time.
+/// Whether version 0.7 gave hindsight time as the row's time.
+bool prints_hindsight(const Timing& timing);
+
+/// Of the rows whose time is not called UTC, though their events have bounds on true time.
 struct UtcDoubt {
   std::size_t rows = 0;
   Interval<Nanos> offset;  ///< For each of them, true time less its time is within this.

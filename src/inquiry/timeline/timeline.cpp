@@ -2,6 +2,7 @@
 
 #include "common/utc/utc.h"
 #include "inquiry/timeline/placed_times.h"
+#include "inquiry/timeline/row_ends.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -65,7 +66,8 @@ bool is_same_instant(const Timing& first, const Timing& second) {
 /// verifier/arrange.py must find the same.
 class Orderer {
  public:
-  Orderer(std::vector<TimelineRow>& rows, PairBook* pairs) : rows_(rows), pairs_(pairs) {
+  Orderer(std::vector<TimelineRow>& rows, PairBook* pairs, Edition edition) : rows_(rows), pairs_(pairs) {
+    std::vector<const Timing*> timings;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const Timing& timing = rows[index].event.timing;
       if (index > 0) {
@@ -77,8 +79,10 @@ class Orderer {
       if (!same) instants_.push_back({trusted_.size()});
       instants_.back().last = trusted_.size();
       trusted_.push_back(index);
+      timings.push_back(&timing);
       reached_.push_back(std::max(likeliest(timing), reached_.empty() ? MeshTime{} : reached_.back()));
     }
+    if (edition == Edition::current) ends_.emplace(timings);
   }
 
   void run() {
@@ -109,7 +113,8 @@ class Orderer {
     return between(first, second) == Order::before;
   }
 
-  /// Whatever came before the nearest row that came first, came before this one too.
+  /// A row is left out only if it is compared with this one, alone or in a block. A chain through a third row
+  /// would rest on that one's issuer.
   [[nodiscard]] std::vector<RowRun> unordered_above(std::size_t at) const {
     if (follows_none(at) && at > 0) return {{0, at - 1}};
     std::vector<RowRun> found;  // Nearest first.
@@ -131,16 +136,24 @@ class Orderer {
       --next;
       const std::size_t first = timed(at) ? instant_of(next).first : next;
       met = came_first(next, first) && !follows_none(next);
-      if (!met) next = first;
+      if (!met || ends_) next = first;
     }
-    std::vector<RowRun> open = met ? row(next).unordered : std::vector<RowRun>();
-    if (!met && next > 0) open.push_back({0, next - 1});
-    for (std::size_t step = 0; step < kMostSteps && !open.empty() && before(open[0].first, at); ++step) {
-      if (open[0].first++ == open[0].last) open.erase(open.begin());
+    const bool chains = met && !ends_;
+    std::vector<RowRun> open = chains ? row(next).unordered : std::vector<RowRun>();
+    if (!chains && next > 0) open.push_back({0, next - 1});
+    for (std::size_t step = 0; step < kMostSteps && !open.empty(); ++step) {
+      const std::size_t block = ends_ ? ends_->proven_from(open[0].first, open[0].last + 1, at) : 0;
+      if (block == 0 && !before(open[0].first, at)) break;
+      open[0].first += std::max<std::size_t>(block, 1);
+      if (open[0].first > open[0].last) open.erase(open.begin());
     }
     for (std::size_t steps = 0; !open.empty(); open.pop_back()) {
       std::size_t end = open.back().last + 1;
-      for (; end > open.back().first && steps < kMostSteps; ++steps, --end) came_first(end - 1, end - 1);
+      for (; end > open.back().first && steps < kMostSteps; ++steps) {
+        const std::size_t block = ends_ ? ends_->proven_until(open.back().first, end, at) : 0;
+        if (block == 0) came_first(end - 1, end - 1);
+        end -= std::max<std::size_t>(block, 1);
+      }
       if (end > open.back().first) add({open.back().first, end - 1, false});
     }
     std::reverse(found.begin(), found.end());
@@ -201,6 +214,7 @@ class Orderer {
   std::vector<std::size_t> trusted_;  ///< The rows that are not in doubt.
   std::vector<RowRun> instants_;      ///< Runs of those that are stamps of one reading, and so compare alike.
   std::vector<MeshTime> reached_;     ///< For each of those, the greatest likeliest time up to it.
+  std::optional<RowEnds> ends_;       ///< Absent for an earlier edition, which chained its orders.
 };
 
 }  // namespace
@@ -210,13 +224,42 @@ std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs, Edi
   std::vector<TimelineRow> rows;
   rows.reserve(events.size());
   for (Event& event : events) rows.push_back({std::move(event)});
-  Orderer(rows, edition == Edition::of_0_5 ? pairs : nullptr).run();
+  Orderer(rows, edition == Edition::of_0_5 ? pairs : nullptr, edition).run();
   for (std::size_t index = 1; pairs != nullptr && index < rows.size(); ++index) {
     const Comparison tightest = pairs->compare(rows[index - 1].event.timing, rows[index].event.timing);
     if (tightest.tied) rows[index].with_trails = tightest.gap;
   }
   place_times(rows, edition);
   return rows;
+}
+
+std::size_t count_overclaims(std::span<const TimelineRow> earlier, std::span<const TimelineRow> today) {
+  std::vector<std::size_t> sound{0};  // How many rows before each are not in doubt.
+  for (const TimelineRow& row : today) sound.push_back(sound.back() + (row.event.timing.in_doubt ? 0 : 1));
+  const auto shared = [&](const std::vector<RowRun>& some, const std::vector<RowRun>& others) {
+    std::size_t rows = 0;
+    for (const RowRun& one : some) {
+      for (const RowRun& other : others) {
+        const std::size_t first = std::max(one.first, other.first);
+        rows += sound[std::max(first, std::min(one.last, other.last) + 1)] - sound[first];
+      }
+    }
+    return rows;
+  };
+  std::size_t count = 0;
+  for (std::size_t each = 0; each < today.size(); ++each) {
+    const auto& [then, now] = std::tie(earlier[each], today[each]);
+    if (prints_hindsight(then.event.timing) || shared(now.unordered, then.unordered) < shared(now.unordered, now.unordered)) ++count;
+  }
+  return count;
+}
+
+std::string_view clock_of(const TimelineRow& row) {
+  const Answer& answer = row.event.timing.answer;
+  if (!row.time) return "";
+  if (row.time->utc) return "UTC";
+  if (row.event.timing.estimate) return "estimate";
+  return in_range(answer.interval) ? "mesh" : in_range(answer.true_interval) ? "true" : "group";
 }
 
 std::string ShownTime::middle(const Zone& zone) const {

@@ -8,7 +8,7 @@
 namespace meshtime::inquiry {
 
 /// Of the data in a page, and so of a bundle.
-inline constexpr int kPageVersion = 7;
+inline constexpr int kPageVersion = 8;
 
 /// Rows `first` to `last`, counted from 0, less any that are in doubt.
 struct RowRun {
@@ -48,13 +48,17 @@ struct TimelineRow {
 };
 
 /// A bundle of 0.5 is checked by that release's rules, in which gaps and orders rested on trails. Up to 0.6,
-/// a row's time was the middle of its `shown_time`. Pages of version 6 lack only hindsight time.
-enum class Edition { current, of_0_5, of_0_6, before_hindsight };
+/// a row's time was the middle of its `shown_time`. Pages of version 6 lack only hindsight time. Up to 0.7,
+/// orders were chained through other rows, and that release printed hindsight time where it was the narrower.
+enum class Edition { of_0_5, of_0_6, before_hindsight, of_0_7, current };
 
 /// Lists events in their likeliest order, with those that have no mine-wide or true time last. A place in the
 /// list proves nothing: only the fields of its row do.
 std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs = nullptr,
                                  Edition edition = Edition::current);
+
+/// How many of the rows that an earlier edition gave claim an order, or a hindsight time, that today's do not.
+std::size_t count_overclaims(std::span<const TimelineRow> earlier, std::span<const TimelineRow> today);
 
 /// The time to tell people.
 struct ShownTime {
@@ -64,6 +68,9 @@ struct ShownTime {
   [[nodiscard]] std::string middle(const Zone& zone) const;
 };
 std::optional<ShownTime> shown_time(const Timing& timing);
+
+/// The clock that a row's time is by, as its column names it. Empty if it has none.
+std::string_view clock_of(const TimelineRow& row);
 
 /// A row's cells, each with the name of its column. docs/formats-inquiry.md lists them.
 using Cells = std::vector<std::pair<std::string_view, std::string>>;

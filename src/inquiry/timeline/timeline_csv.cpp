@@ -97,12 +97,15 @@ Cells cells_of(const TimelineRow& row, std::size_t index, const Zone& zone, Edit
   cells.emplace_back("with_trails_most_ns", edge(row.with_trails, true));
   if (edition == Edition::of_0_6) return cells;
   cells.emplace_back("time_ns", time ? std::to_string(time->at) : "");
-  if (edition != Edition::current) return cells;
+  if (edition == Edition::before_hindsight) return cells;
   const std::optional<Hindsight>& hindsight = event.timing.hindsight;
   const auto bounds = hindsight ? std::optional(hindsight->bounds) : std::nullopt;
   cells.insert(cells.end(), {{"hindsight", hindsight ? to_hex(hindsight->name) : ""},
                              {"hindsight_earliest_ns", edge(bounds, false)},
                              {"hindsight_latest_ns", edge(bounds, true)}});
+  if (edition == Edition::of_0_7) return cells;
+  cells.emplace_back("clock", clock_of(row));
+  cells.emplace_back("no_later_than", flag(event.timing.no_later_than));
   return cells;
 }
 
