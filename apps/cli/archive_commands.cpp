@@ -35,6 +35,7 @@ int run_reconcile(const Arguments& arguments) {
               .set("narrower_true", counts.narrower_true.load())
               .set("estimated", counts.estimated.load())
               .set("hindsight", counts.hindsight.load())
+              .set("in_hindsight", counts.in_hindsight.load())
               .set("withheld", counts.withheld.load())
               .set("signer", to_hex(key.public_key)));
     return kYes;
@@ -46,7 +47,7 @@ int run_reconcile(const Arguments& arguments) {
   print_row("True time", fmt::format("{} are narrower or newly bounded", counts.narrower_true.load()));
   if (counts.hindsight > 0)
     print_row("Hindsight",
-              fmt::format("{} of the notes put both sides of a split on one clock", counts.hindsight.load()));
+              fmt::format("{} records around splits are on one clock with the other side's", counts.in_hindsight.load()));
   if (counts.estimated > 0)
     print_row("Estimated", fmt::format("{} have a time that is not proven, as nobody watched their counters",
                                        counts.estimated.load()));

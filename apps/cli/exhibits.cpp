@@ -45,40 +45,6 @@ Interval<MeshTime> span_around(const VerifiedRecord& record, Nanos within, const
   return {std::max(when->earliest - within, MeshTime{}), std::min(when->latest + within, MeshTime{kMaxTime})};
 }
 
-/// Whether the archive has lost something in which a neighbour may have accused the issuer.
-bool has_lost_journals(const VerifiedRecord& record, const inquiry::Judge& judge) {
-  const inquiry::Archive& archive = judge.archive();
-  if (archive.excerpt()) return false;
-  const archive::SnapshotPtr files = archive.snapshot();
-  if (!files->losses().empty()) return true;
-  const auto was_harmed = [](const auto& each) {
-    return each->health().damaged || each->cover().mendings > 0;
-  };
-  if (files->holes().empty() && std::ranges::none_of(files->segments, was_harmed)) return false;
-  std::vector<DeviceId> neighbours = archive.roster()->links(record.entry.log.device);
-  if (neighbours.empty()) neighbours = archive.devices();
-  return std::ranges::any_of(neighbours, [&](DeviceId device) {
-    const inquiry::Dossier dossier = judge.dossier(device, false);
-    return std::ranges::any_of(dossier.findings(), [](const inquiry::Finding& each) {
-      return inquiry::is_loss(each.kind) && (each.log.boot == 0 || each.log.stream != Stream::stamps);
-    });
-  });
-}
-
-/// Were the issuer faulty, all its neighbours would be sound, so one whose journal is whole for that time is
-/// enough.
-bool was_watched(const VerifiedRecord& record, const inquiry::Judge& judge) {
-  const LogId& log = record.entry.log;
-  const inquiry::When when = inquiry::occasion_of(record.entry).stated;
-  return std::ranges::any_of(judge.flags().hearers({log.device, log.boot}), [&](DeviceId watcher) {
-    return std::ranges::any_of(
-        inquiry::vigils_by(watcher, {log.device}, judge.archive(), judge.covers(), nullptr),
-        [&](const inquiry::Vigil& vigil) {
-          return vigil.watched.boot == log.boot && vigil.spans(when, inquiry::kFlagDelay);
-        });
-  });
-}
-
 }  // namespace
 
 std::vector<Parameter> with_trust(std::vector<Parameter> parameters) {
@@ -198,6 +164,7 @@ Exhibits::Exhibits(const Arguments& arguments) {
   if (arguments.has("--archive")) {
     archive_ = std::make_unique<inquiry::Archive>(open_archive(arguments, "--archive"));
     judge_ = std::make_unique<inquiry::Judge>(*archive_, usable_cores());
+    lost_flags_.emplace(*judge_);
     roster_ = archive_->roster();
     return;
   }
@@ -250,6 +217,19 @@ VerifiedRecord Exhibits::open_event(const std::string& name) const {
   return tries && tries->first != record.id() ? open(to_string(tries->first)) : record;
 }
 
+std::vector<VerifiedRecord> Exhibits::with_its_batch(const VerifiedRecord& record) const {
+  std::vector<VerifiedRecord> all{record};
+  for (std::size_t index = 0; index < record.entry.stamps.size(); ++index) {
+    if (index == record.index || record.entry.stamps[index].digest != record.stamp().digest) continue;
+    const StampId id{record.entry.log, record.entry.seq, index};
+    const bool is_archived = archive_ && archive_->volume(id.log.device).entry(id.log, id.seq);
+    all.push_back(is_archived ? open(to_string(id))
+                              : Verifier(roster_).verify(encode_record(record.entry, index), {}));
+    all.back().disowned = record.disowned;
+  }
+  return all;
+}
+
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
   inquiry::Judgement judgement =
       judge_ ? judge_->on(record) : inquiry::Dossier({}).on(record.entry, record.index, record);
@@ -258,9 +238,7 @@ inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
     judgement.add(dispute, !dispute.empty());
     judgement.add(record.corroboration.lateness(), false);
   }
-  if (!judgement.in_doubt && may_lack_flags(record))
-    judgement.add("the archive is damaged, so a flag on its issuer may be missing: see `meshtime audit`",
-                  false);
+  if (!judgement.in_doubt && may_lack_flags(record)) judgement.add(inquiry::kFlagMayBeLost, false);
   const inquiry::Whereabouts whereabouts(*roster_, record.entry.log.device);
   judgement.add(whereabouts.caution(record.entry, best_answer(record)), false);
   if (const auto tries = tries_of(record.id())) tries->add_to(judgement, record.id());
@@ -297,7 +275,7 @@ std::string Exhibits::place(const VerifiedRecord& record) const {
 }
 
 bool Exhibits::may_lack_flags(const VerifiedRecord& record) const {
-  return judge_ && has_lost_journals(record, *judge_) && !was_watched(record, *judge_);
+  return lost_flags_ && lost_flags_->may_bear_on(record.entry);
 }
 
 bool Exhibits::checks_flags() const { return judge_ && judge_->knows_of_flags(); }

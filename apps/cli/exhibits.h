@@ -7,6 +7,7 @@
 
 #include "command.h"
 #include "host/provision/folder.h"
+#include "inquiry/judge/lost_flags.h"
 #include "inquiry/notes/note_book.h"
 #include "inquiry/timeline/events.h"
 #include "inquiry/timeline/try_book.h"
@@ -62,6 +63,8 @@ class Exhibits {
   [[nodiscard]] VerifiedRecord open(const std::string& name) const;
   /// The same, but for a retry it gives the try that stands for its event in the archive.
   [[nodiscard]] VerifiedRecord open_event(const std::string& name) const;
+  /// It, and the other stamps of the same file in its entry, which every record holds whole.
+  [[nodiscard]] std::vector<VerifiedRecord> with_its_batch(const VerifiedRecord& record) const;
   [[nodiscard]] std::optional<inquiry::Tries> tries_of(const StampId& stamp) const;
   /// What the archive holds against a record. With none, only the record's own caution.
   [[nodiscard]] inquiry::Judgement judge(const VerifiedRecord& record) const;
@@ -90,6 +93,7 @@ class Exhibits {
 
   std::unique_ptr<inquiry::Archive> archive_;
   std::unique_ptr<inquiry::Judge> judge_;
+  std::optional<inquiry::LostFlags> lost_flags_;
   mutable std::map<DeviceId, inquiry::TryBook> try_books_;
   RosterPtr roster_;
 };

@@ -27,8 +27,10 @@ std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& ex
   const bool by_group = arguments.has("--group");
   std::map<DeviceId, Shot> shots;
   std::optional<Scale> scale;
-  for (const std::string& given : arguments.list("RECORD")) {
-    const VerifiedRecord record = exhibits.open_event(given);
+  std::vector<VerifiedRecord> records;
+  for (const std::string& given : arguments.list("RECORD"))
+    std::ranges::move(exhibits.with_its_batch(exhibits.open_event(given)), std::back_inserter(records));
+  for (const VerifiedRecord& record : records) {
     Shot& shot = shots[issuer_now(record.entry, *exhibits.roster())];
     shot.name = issuer_name(record.entry, *exhibits.roster());
     shot.ids.insert(to_string(record.id()));
@@ -39,7 +41,7 @@ std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& ex
     if (!judgement.caution.empty()) shot.caution = judgement.caution;
     const Answer& answer = timed.timing.answer;
     const auto& bounds = by_group ? answer.group_interval : answer.interval;
-    if (judgement.in_doubt) {
+    if (judgement.in_doubt || exhibits.may_lack_flags(record)) {
       shot.fault = "a stamp is in doubt";
     } else if (timed.timing.no_later_than) {
       shot.fault = "a stamp may be a retry, made after the shot";
@@ -49,7 +51,7 @@ std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& ex
       const Scale own{answer.era, by_group ? answer.group : GroupId{}};
       if (scale.value_or(own) != own)
         throw NotProven(fmt::format("{} is of another {} than those before it, so they share no instant",
-                                    given, scale->first != own.first ? "era" : "group"));
+                                    to_string(record.id()), scale->first != own.first ? "era" : "group"));
       scale = own;
       const Interval<Nanos> late{bounds->earliest - target, bounds->latest - target};
       shot.late = late.hull(shot.late.value_or(late));

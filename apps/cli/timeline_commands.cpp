@@ -21,18 +21,25 @@ std::string describe(const UtcDoubt& doubt) {
       doubt.rows, format_gap(doubt.offset));
 }
 
+/// Of those that were made with no lease, as behind a fall.
+std::size_t count_without_hindsight(const std::vector<TimelineRow>& rows) {
+  return static_cast<std::size_t>(std::ranges::count_if(rows, [](const TimelineRow& row) {
+    const Timing& timing = row.event.timing;
+    return timing.answer.status == Status::holdover && !timing.hindsight && !timing.in_doubt;
+  }));
+}
+
 /// Over the span of the rows, as far as that is within the one that was asked for.
 Parts parts_behind(const std::vector<TimelineRow>& rows, const Archive& archive, const EventQuery& query) {
   const Interval<MeshTime> asked = query.selection.during.value_or(Interval<MeshTime>{{0}, {kMaxTime}});
-  std::optional<Interval<Nanos>> span;
+  std::set<Nanos> times;
   for (const TimelineRow& row : rows) {
     if (!row.time || row.event.timing.in_doubt) continue;
-    const Nanos at = std::clamp(row.time->at, asked.earliest.ns, asked.latest.ns);
-    span = span.value_or(Interval<Nanos>{at, at}).hull({at, at});
+    times.insert(std::clamp(row.time->at, asked.earliest.ns, asked.latest.ns));
   }
-  if (!span) return {};
+  if (times.empty()) return {};
   const Judge judge(archive, query.threads);
-  return parts_during(*span, archive.devices(), trails_of(archive, judge.catalogue(), Believed::every_link));
+  return parts_during(times, archive, trails_of(archive, judge.catalogue(), Believed::every_link));
 }
 
 void print_summary(const std::vector<TimelineRow>& rows, const Events& events, const Roster& roster,
@@ -68,6 +75,7 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
                                           .set("most_ns", Json::nanos(doubt->offset.latest))
                                     : Json())
             .set("sides", parts ? sides_in_json(sides) : Json())
+            .set("without_hindsight", count_without_hindsight(rows))
             .set("timeless", events.timeless)
             .set("flags_checked", events.flags_checked));
 }
@@ -131,6 +139,10 @@ int run_timeline(const Arguments& arguments) {
   }
   const bool in_json = arguments.json() && (csv || page || parts);
   if (const auto doubt = utc_doubt(rows); doubt && !in_json) warn(describe(*doubt));
+  if (const std::size_t lacking = count_without_hindsight(rows); lacking > 0 && !in_json) {
+    warn(fmt::format("{} events in holdover have no hindsight time, which would order more of them. It needs `meshtime "
+                     "reconcile` on the whole archive, most voters' journals and an unbroken counter", lacking));
+  }
   return warn_of_omissions(archive, query, events, in_json);
 }
 

@@ -72,13 +72,15 @@ void print_strand(const Strand& strand, const Exhibits& exhibits) {
   }
 }
 
-std::string_view headline(TraceVerdict verdict, bool states_a_bound) {
+std::string_view headline(TraceVerdict verdict, bool has_strands, bool states_a_bound) {
   if (verdict == TraceVerdict::traced)
     return "TRACED: {} agrees with the bounds recomputed from link samples alone";
   if (verdict == TraceVerdict::contradicted)
     return "CONTRADICTED: the mine's signed trails put {} at another time";
+  if (has_strands)
+    return "NOT ENOUGH EVIDENCE: too few trails are here to trace {}; none of them contradicts it";
   return states_a_bound
-             ? "NOT ENOUGH EVIDENCE: too few trails are here to trace {}; none of them contradicts it"
+             ? "NOT ENOUGH EVIDENCE: {} rests only on an earlier interval of its issuer's, which names no source"
              : "NOT TRACED: {} states no bound, as its issuer was unsynchronized";
 }
 
@@ -99,7 +101,7 @@ int run_trace(const Arguments& arguments) {
                                       .set("strands", all),
                                   judgement));
   } else {
-    print_line(fmt::format(fmt::runtime(headline(verdict, !strands.empty())), id));
+    print_line(fmt::format(fmt::runtime(headline(verdict, !strands.empty(), rough_interval(record.stamp().answer).has_value())), id));
     print_row("Issuer", exhibits.describe_issuer(record));
     print_label_and_place(record, exhibits);
     exhibits.print_judgement(judgement);

@@ -90,15 +90,37 @@ class Played(FolderTest):
         missing = self.timeline(self.archive, *words)[0]["missing"]
         return [each for each in missing if each["device"] == int(stamp.split("-")[0])]
 
+    def true_time(self, row: Row) -> int | None:
+        """None if nothing is owed for it."""
+        stamp = self.stamps.get(row["id"])
+        return int(stamp["true_ns"]) if stamp and stamp["faulty"] == "0" and row["in_doubt"] == "0" else None
+
+    def assert_time_is_by_its_clock(self, row: Row, time: int, doubt: Any) -> None:
+        at, half_width = int(row["time_ns"]), int(row["half_width_ns"])
+        self.assertEqual(bool(row["utc"]), row["clock"] == "UTC", row)
+        if row["utc"]:
+            self.assertLessEqual(abs(at - time), half_width, row)
+        elif row["clock"] != "estimate":
+            scale = {"mesh": "", "true": "true_", "group": "group_"}[row["clock"]]
+            self.assertTrue(all(abs(at - int(row[f"{scale}{edge}_ns"])) <= half_width
+                                for edge in ("earliest", "latest")), row)
+            if row["true_earliest_ns"] and row["no_later_than"] == "0":
+                self.assertTrue(int(doubt["least_ns"]) <= time - at <= int(doubt["most_ns"]), (doubt, row))
+
     def assert_claims_are_true(self, archive: Path) -> dict[str, Row]:
-        """Every bound on true time, gap and order that a timeline gives for stamps of sound devices."""
-        listed = self.timeline(archive)[1]
+        """Every time, bound on true time, gap and order that a timeline gives for stamps of sound devices."""
+        summary, listed = self.timeline(archive)
         rows = list(listed.values())
-        times = [int(stamp["true_ns"]) if (stamp := self.stamps.get(row["id"])) and stamp["faulty"] == "0"
-                 and row["in_doubt"] == "0" else None for row in rows]
+        times = list(map(self.true_time, rows))
         for number, (row, time) in enumerate(zip(rows, times)):
             if time is None:
                 continue
+            if row["time_ns"]:
+                self.assert_time_is_by_its_clock(row, time, summary["utc_doubt"])
+            claimed = times[:number]
+            for first, _, last in (each.rstrip("?").partition("..") for each in row["unordered_with"].split()):
+                claimed[int(first) - 1:int(last or first)] = [None] * (int(last or first) - int(first) + 1)
+            self.assertLess(max(filter(None, claimed), default=0), time, row)
             if row["true_earliest_ns"]:
                 self.assertTrue(int(row["true_earliest_ns"]) <= time <= int(row["true_latest_ns"]), (time, row))
             for gap in ("gap", "with_trails"):

@@ -27,5 +27,8 @@ struct Vigil {
 /// Those that one device kept over any of `watched`. A revoked key's trails count only under a cover.
 std::vector<Vigil> vigils_by(DeviceId watcher, const std::set<DeviceId>& watched, const Archive& archive,
                              const CoverBook& covers, const Catalogue* catalogue);
+/// Those that some places of one device's journals show.
+std::vector<Vigil> vigils_among(const archive::Places& places, Rows& volume, const std::set<DeviceId>& watched,
+                                const CoverBook& covers);
 
 }  // namespace meshtime::inquiry

@@ -38,20 +38,6 @@ bool keeps_pace(const Passage& voter, std::size_t knot, const Ratings& ratings) 
              .holds({to->earliest - from->latest, to->latest - from->earliest});
 }
 
-/// Most voters must have passed a knot, so that no small side's clock can be passed off for the mine's. One
-/// group's time keeps pace by itself, but two groups' may be any distance apart.
-bool is_borne_out(const Passage& own, std::size_t knot, const Witnesses& witnesses, const Ratings& ratings) {
-  std::set<DeviceId> passed;
-  std::set<DeviceId> paced;
-  for (const Passage* voter : witnesses) {
-    if (voter->readings[knot]) passed.insert(voter->device);
-    if (knot > 0 && keeps_pace(*voter, knot, ratings)) paced.insert(voter->device);
-  }
-  return 2 * passed.size() > own.voters.size() &&
-         (knot == 0 || own.knots[knot].group == own.knots[knot - 1].group ||
-          paced.size() > own.faulty_voters);
-}
-
 /// The counter at a knot that it has no trail of, by the knots that tie it to a voter's.
 std::optional<Interval<Nanos>> reading_through(const Passage& voter, const Passage& own, std::size_t knot,
                                                const Ratings& ratings) {
@@ -121,12 +107,31 @@ std::optional<Interval<Nanos>> Knot::reading_by(const Answer& answer, const Rati
   return Interval<Nanos>{answer.counter.ns + least, answer.counter.ns + most + ratings.tick_ns};
 }
 
+/// Most voters must have passed a knot, so that no small side's clock can be passed off for the mine's. One
+/// group's time keeps pace by itself, but two groups' may be any distance apart.
+BorneOut borne_out(const Passage& own, std::span<const Passage> others, const Ratings& ratings) {
+  const Witnesses witnesses = witnesses_of(own, others);
+  for (std::size_t knot = 0; knot < own.knots.size(); ++knot) {
+    std::set<DeviceId> passed;
+    std::set<DeviceId> paced;
+    for (const Passage* voter : witnesses) {
+      if (voter->readings[knot]) passed.insert(voter->device);
+      if (knot > 0 && keeps_pace(*voter, knot, ratings)) paced.insert(voter->device);
+    }
+    if (2 * passed.size() <= own.voters.size()) return {knot, false};
+    if (knot > 0 && own.knots[knot].group != own.knots[knot - 1].group && paced.size() <= own.faulty_voters)
+      return {knot, true};
+  }
+  return {own.knots.size()};
+}
+
 HindsightClock::HindsightClock(const Passage& own, std::span<const Passage> others, const Ratings& ratings)
     : name_(name_of(own.knots)), ratings_(ratings), moves_(own.moves) {
   ratings_.offset_ppb += own.excess_ppb;
   const Witnesses witnesses = witnesses_of(own, others);
   std::optional<Interval<Nanos>> last;
-  for (std::size_t knot = 0; knot < own.knots.size() && is_borne_out(own, knot, witnesses, ratings); ++knot) {
+  const std::size_t end = borne_out(own, others, ratings).knots;
+  for (std::size_t knot = 0; knot < end; ++knot) {
     const std::optional<Interval<Nanos>>& passed = own.readings[knot];
     const auto reading =
         passed ? passed->widened(own.slack) : reading_by_voters(own, knot, witnesses, ratings);

@@ -38,6 +38,13 @@ struct Passage {
   std::size_t faulty_voters = 0;
 };
 
+/// How far the voters' passages carry a clock with the knots and voters of `own`.
+struct BorneOut {
+  std::size_t knots = 0;
+  bool passed_the_next = false;  ///< Most voters did, so only the leg to it is in doubt.
+};
+BorneOut borne_out(const Passage& own, std::span<const Passage> others, const Ratings& ratings);
+
 /// Hindsight time against one counter.
 class HindsightClock {
  public:

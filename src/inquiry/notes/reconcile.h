@@ -16,7 +16,8 @@ struct ReconcileCounts {
   std::atomic<std::uint64_t> dated;          ///< or a first one.
   std::atomic<std::uint64_t> narrower_true;  ///< Those with narrower or first bounds on true time.
   std::atomic<std::uint64_t> estimated;      ///< Those with no time that have an estimate.
-  std::atomic<std::uint64_t> hindsight;      ///< Those of the notes that give hindsight time.
+  std::atomic<std::uint64_t> hindsight;      ///< Those of the notes that give hindsight time,
+  std::atomic<std::uint64_t> in_hindsight;   ///< and the records that they give it to.
   std::atomic<std::uint64_t> withheld;       ///< Notes not written, as the issuer's counter is in doubt.
 };
 

@@ -8,6 +8,7 @@
 #include "common/words/words.h"
 #include "host/os/workers.h"
 #include "inquiry/catalogue/search.h"
+#include "inquiry/judge/lost_flags.h"
 #include "inquiry/timeline/verdicts.h"
 
 namespace meshtime::inquiry {
@@ -22,7 +23,7 @@ bool mentions(std::string_view label, const std::string& words) {
 class DeviceEvents {
  public:
   DeviceEvents(const Judge& judge, const Search& search, const EventQuery& query, DeviceId device,
-               VotersPassages& voters, std::atomic<std::size_t>& total)
+               VotersPassages& voters, const LostFlags& lost_flags, std::atomic<std::size_t>& total)
       : judge_(judge),
         search_(search),
         archive_(judge.archive()),
@@ -30,6 +31,7 @@ class DeviceEvents {
         words_(fold_case(query.label)),
         device_(device),
         voters_(voters),
+        lost_flags_(lost_flags),
         total_(total),
         volume_(archive_.volume(device)),
         dossier_(judge.dossier(device, search.concerns(device))),
@@ -106,6 +108,10 @@ class DeviceEvents {
             stamp.answer,
             corroborate(entry, index, signature->hash, receipts, roster, {}, query_.ended_keys_vouch));
         verdicts.judge(event, entry, *signature);
+        if (!event.timing.in_doubt && lost_flags_.may_bear_on(entry)) {
+          event.caution.append(event.caution.empty() ? "" : "; ").append(kFlagMayBeLost);
+          event.timing.in_doubt = true;
+        }
         add(std::move(event));
       } catch (const NotProven& failure) {
         found_.missing.push_back(
@@ -133,6 +139,7 @@ class DeviceEvents {
   std::string words_;
   DeviceId device_;
   VotersPassages& voters_;
+  const LostFlags& lost_flags_;
   std::atomic<std::size_t>& total_;
   Volume volume_;
   Dossier dossier_;
@@ -152,9 +159,10 @@ Events select_events(const Judge& judge, const EventQuery& query) {
                       !query.label.empty() || !query.selection.former.empty());
   std::vector<Events> shares(devices.size());
   VotersPassages voters(judge);
+  const LostFlags lost_flags(judge, query.selection.during);
   std::atomic<std::size_t> total = 0;
   run_jobs(query.threads, devices.size(), [&](std::size_t job) {
-    shares[job] = DeviceEvents(judge, search, query, devices[job], voters, total).gather();
+    shares[job] = DeviceEvents(judge, search, query, devices[job], voters, lost_flags, total).gather();
   });
   archive.require_current_roster();
   Events events{.missing = judge.general_findings(), .flags_checked = judge.knows_of_flags()};

@@ -13,7 +13,8 @@ struct Parts {
   std::vector<std::vector<DeviceId>> devices;  ///< The largest first.
   Nanos at = 0;                                ///< The first of those rounds.
 };
-Parts parts_during(Interval<Nanos> span, const std::vector<DeviceId>& devices, const TrailSource& trails);
+/// Looks at every round from the first of the rows' times to the last, but for those that are hours from any.
+Parts parts_during(const std::set<Nanos>& times, const Archive& archive, const TrailSource& trails);
 
 struct SideTally {
   std::vector<DeviceId> devices;

@@ -76,5 +76,48 @@ TEST(Timeline, NoTimeContradictsAProvenOrderAndEachHoldsItsOwnInterval) {
   EXPECT_GT(moved, 100) << "the middles must contradict some orders";
 }
 
+TEST(Timeline, NoLiarTurnsTheOrderOfTwoSoundRowsAndNoneThatCompareGivesIsLost) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Random random(seed);
+    std::vector<Event> events = drawn_events(random);
+    for (Event& event : events) {
+      auto& group = event.timing.answer.group_interval;
+      const Nanos lie = random.below(10 * kMillisecond) - 5 * kMillisecond;
+      if (event.timing.device == 0 && group) group = {group->middle() + lie, group->middle() + lie};
+    }
+    const std::vector<TimelineRow> rows = arrange(std::move(events));
+    for (std::size_t at = 0; at < rows.size(); ++at) {
+      for (std::size_t above = 0; above < at; ++above) {
+        const auto& [first, second] = std::tie(rows[above].event.timing, rows[at].event.timing);
+        const auto has_it = [&](const RowRun& run) { return run.first <= above && above <= run.last; };
+        const auto run = std::ranges::find_if(rows[at].unordered, has_it);
+        if (first.device == 0 || second.device == 0 || (run != rows[at].unordered.end() && !run->exact)) continue;
+        ASSERT_EQ(run == rows[at].unordered.end(), compare(first, second).order == Order::before) << seed;
+      }
+    }
+  }
+}
+
+TEST(Timeline, HindsightChangesNoRowsClock) {
+  const Interval<MeshTime> mesh = Interval<MeshTime>{{1'800'000'000 * kSecond}, {1'800'000'000 * kSecond}}.widened(kMillisecond);
+  Event event{.timing = {1, {.boot = 1, .interval = mesh}}};
+  event.timing.hindsight = Hindsight{1, {mesh.earliest, mesh.earliest + kMicrosecond}};
+  const TimelineRow row = arrange({event}).at(0);
+  EXPECT_EQ(clock_of(row), "mesh");
+  EXPECT_EQ(row.time.value_or(PlacedTime{}).at, mesh.middle().ns);
+  EXPECT_EQ(row.time.value_or(PlacedTime{}).half_width, kMillisecond);
+}
+
+TEST(Timeline, NothingIsSaidOfTheUtcOfAPossibleRetry) {
+  const Nanos at = 1'800'000'000 * kSecond;
+  const Answer answer{.boot = 1,
+                      .interval = Interval<MeshTime>{{at}, {at + kMillisecond}},
+                      .true_interval = Interval<TrueTime>{{at + kMicrosecond}, {at + 2 * kMicrosecond}}};
+  const auto rows = arrange({{.timing = {.device = 1, .answer = answer, .no_later_than = true}}});
+  EXPECT_FALSE(utc_doubt(rows));
+  EXPECT_EQ(clock_of(rows.at(0)), "mesh");
+  EXPECT_EQ(rows[0].time.value_or(PlacedTime{}).half_width, kMillisecond / 2);
+}
+
 }  // namespace
 }  // namespace meshtime::inquiry

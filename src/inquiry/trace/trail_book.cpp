@@ -13,12 +13,6 @@ constexpr std::size_t kMaxRoundsKept = 4 * kStretch;
 /// Each look at a journal says how far off the wanted round is, so that the next is much nearer.
 constexpr int kMaxLooks = 6;
 
-std::optional<std::pair<Nanos, Seq>> nearest_trail(Rows& volume, const Member& member, Nanos counter) {
-  auto places = trails_beside(volume, member, counter, Side::lower, 1);
-  if (places.empty()) places = trails_beside(volume, member, counter, Side::upper, 1);
-  return places.empty() ? std::nullopt : std::optional(places[0]);
-}
-
 void keep_sound_links(SignedTrail& trail, const Roster& roster) {
   std::set<DeviceId> named{trail.member.device};
   std::vector<TrailLink> sound;
@@ -90,6 +84,23 @@ std::vector<SignedTrail> TrailBook::read(Rows& volume, const LogId& log, Seq seq
   return trails;
 }
 
+/// A device that was in no group logged trails with no round, for any length of time.
+std::vector<SignedTrail> TrailBook::nearest_rounds(Rows& volume, const LogId& log, Nanos counter) {
+  for (const Side side : {Side::lower, Side::upper}) {
+    std::optional<Seq> tried;
+    for (Nanos from = counter;;) {
+      const auto places = trails_beside(volume, {log.device, log.boot}, from, side, kMaxTrailsInNote);
+      for (const auto& [at, seq] : places) {
+        if (std::exchange(tried, seq) == seq) continue;
+        if (std::vector<SignedTrail> trails = read(volume, log, seq); !trails.empty()) return trails;
+      }
+      if (places.size() < kMaxTrailsInNote) break;
+      from = places.back().first + (side == Side::lower ? -1 : 1);
+    }
+  }
+  return {};
+}
+
 void TrailBook::keep(SignedTrail trail, std::int64_t first) {
   if (trail.round < first || trail.round >= first + kStretch) return;
   std::vector<SignedTrail>& round = rounds_[trail.round];
@@ -135,9 +146,7 @@ void TrailBook::load(Rows& volume, const LogId& log, std::int64_t first) {
   // The counter at the start of the stretch, reckoned back from the last trail.
   Nanos start = kMaxCounter;
   for (int look = 0; look < kMaxLooks; ++look) {
-    const auto place = nearest_trail(volume, member, start + kTrailGap * kStretch / 2);
-    const std::vector<SignedTrail> trails =
-        place ? read(volume, log, place->second) : std::vector<SignedTrail>();
+    const std::vector<SignedTrail> trails = nearest_rounds(volume, log, start + kTrailGap * kStretch / 2);
     if (trails.empty()) break;
     const Wide reckoned = Wide{trails[0].answer.counter.ns} + Wide{first - trails[0].round} * kTrailGap;
     const Nanos last =

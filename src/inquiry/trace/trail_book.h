@@ -35,6 +35,8 @@ class TrailBook {
  private:
   std::vector<SignedTrail> read(Rows& volume, const LogId& log, Seq seq,
                                 decltype(linked_trails)* which = linked_trails);
+  /// The trails of the nearest entry to that reading that has any with a round.
+  std::vector<SignedTrail> nearest_rounds(Rows& volume, const LogId& log, Nanos counter);
   void keep(SignedTrail trail, std::int64_t first);
   void load(std::int64_t first);
   void load(Rows& volume, const LogId& log, std::int64_t first);
