@@ -65,7 +65,7 @@ def main() -> int:
                 try:
                     verified = verify(record, roster, event, receipts, covered)
                     verified = judge.on(verified, record) if stores else verified
-                    print(json.dumps(report(verified)))
+                    print(json.dumps(report(verified) | {"flags_checked": judge.knows_of_flags}))
                     status |= verified.in_doubt
                 except Refused as why:
                     print(json.dumps({"verified": False, "id": id_of(record), "file": str(path), "error": str(why)}))

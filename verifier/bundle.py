@@ -32,6 +32,8 @@ LITTER = re.compile(
     r"\.(_.*|DS_Store|Spotlight-V100|Trash(es|-\d+)?|fseventsd|TemporaryItems|DocumentRevisions-V100|VolumeIcon\.icns|"
     r"apdisk|localized|directory|~lock\..*#)|~\$.*|lost\+found|Thumbs\.db|[dD]esktop\.ini|\$RECYCLE\.BIN|"
     r"System Volume Information|__MACOSX|@eaDir", re.ASCII)
+OTHER_MODULES = ("__init__", "__main__", "bundle", "counters", "judge", "report")
+"""Of this package, though not imported by that name here."""
 CODE = re.compile(r"verifier/(\w+\.py|__pycache__/\w[\w.-]*\.pyc)", re.ASCII)
 
 
@@ -47,8 +49,7 @@ def _unchecked_files(bundle: Path, folder: Path) -> Iterator[Path]:
             is_code = CODE.fullmatch(name.as_posix())
             require(not path.is_symlink() and (is_code or str(name) in FILES and path.stat().st_size),
                     f"{name} is no part of a bundle, and nothing vouches for it")
-            if is_code and f"verifier.{name.stem}" not in sys.modules and name.stem not in ("__init__", "__main__",
-                                                                                            "bundle", "report"):
+            if is_code and f"verifier.{name.stem}" not in sys.modules and name.stem not in OTHER_MODULES:
                 yield name.parent if name.suffix == ".pyc" else name
 
 

@@ -43,7 +43,8 @@ def _may_have_slipped(start: _Seen, end: _Seen, terms: Terms) -> bool:
     allowed = drift(end.at - start.at, widening_ppb(terms)) + USUAL_SLIP
     shared = sorted(start.bounds.keys() & end.bounds.keys())
     lease_ended = start.synchronized and not end.synchronized and MESH in shared and GROUP in shared
-    if (lease_ended and all(each.bounds[GROUP].latest - each.bounds[GROUP].earliest < USUAL_SLIP for each in (start, end))
+    if (lease_ended
+            and all(each.bounds[GROUP].latest - each.bounds[GROUP].earliest < USUAL_SLIP for each in (start, end))
             and _growth(start, end, MESH) <= allowed + drift(LONGEST_UNSEEN, widening_ppb(terms))):
         return False
     return bool(shared) and all(_growth(start, end, scale) > allowed

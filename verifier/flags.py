@@ -133,8 +133,9 @@ class FlagBook:
                   if proven or not self.is_discredited(spell.accuser, Occasion(spell.began, occasion.survey))]
         if not spells:
             return None
-        return Charge(sorted({spell.accuser for spell in spells}), proven or not (
-            all(spell.is_one_of_many for spell in spells) or all(self._is_outweighed(each, occasion) for each in spells)))
+        is_weak = not proven and (all(each.is_one_of_many for each in spells)
+                                  or all(self._is_outweighed(each, occasion) for each in spells))
+        return Charge(sorted({spell.accuser for spell in spells}), not is_weak)
 
     def doubts_counter(self, device: int, occasion: Occasion) -> bool:
         return any(spell.verdict != BAD_FEED for spell in self._against(device, occasion))

@@ -58,6 +58,7 @@ class Judge:
                 self._take(*read_envelope(record)[2:])
         self._flags = FlagBook(self._logs, roster, excerpted=bool(self._manifest), disowned=self._disowned,
                                unheeded=self._manifest.unheeded if self._manifest else ())
+        self.knows_of_flags = any(stream for _, stream in self._logs)
         self._course, self._stretches = cache(self._find_course), cache(self._find_stretches)
         self._found: dict[tuple[Place, int | None], list[Objection]] = defaultdict(list)
         for (start, stream), entries in self._logs.items():
@@ -67,10 +68,11 @@ class Judge:
                 self._check_admissions(entries)
                 self._check_order(start, entries)
         self._check_overlaps()
+        nearest = cache(partial(nearest_stamp, self._entries, roster, self._is_sound))
         self._tries = fold(((issuer_of(entry, roster).keys[0].public, entry, index, key)
                             for entry, *_ in self._entries.values()
                             for index, key in keys_in(entry) if self._is_sound(entry, index)),
-                           partial(choose, nearest=cache(partial(nearest_stamp, self._entries, roster, self._is_sound))))
+                           partial(choose, nearest=nearest))
 
     def _take(self, payload: bytes, signature: bytes) -> None:
         entry = read_entry(payload)
@@ -173,11 +175,15 @@ class Judge:
             return bool(stretch and (stretch.latest - stretch.earliest >= FLAG_DELAY
                                      or not self._manifest and stretch == self._stretches(start).unbroken[0]))
 
-        marks = [(moment.era, *(_Mark(edge, number_now(entry, self._roster), self._signers[entry.hash]) for edge in mesh))
-                 for entry in (*self._log(start, 0), *self._log(start, 1))
-                 for moment in (*(moment_of(each, each.answer) for each in entry.stamps), *trails_in(entry))
-                 if (mesh := moment.scales[0]) and in_range(mesh) and moment.counter >= 0 and is_settled(moment.counter)]
-        return (marks[-1][0], min(each[2] for each in marks), max(each[1] for each in marks)) if marks else None
+        era, ends, beginnings = None, [], []
+        for entry in (*self._log(start, 0), *self._log(start, 1)):
+            signer = number_now(entry, self._roster), self._signers[entry.hash]
+            for moment in (*(moment_of(each, each.answer) for each in entry.stamps), *trails_in(entry)):
+                if (mesh := moment.scales[0]) and in_range(mesh) and moment.counter >= 0 and is_settled(moment.counter):
+                    era = moment.era
+                    ends.append(_Mark(mesh.latest, *signer))
+                    beginnings.append(_Mark(mesh.earliest, *signer))
+        return (era, min(ends), max(beginnings)) if era else None
 
     def _check_overlaps(self) -> None:
         starts: dict[int, set[Start]] = defaultdict(set)

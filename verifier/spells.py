@@ -78,8 +78,10 @@ class JournalSpells:
                 self._course.add(moment.counter, when_of(moment))
             for tag in links:
                 self._last_heard[tag[0]] = tag
-                for spell in filter(None, (self._open.get(tag[0]), *self._unheard.pop(tag[0], ()))):
+                for spell in self._unheard.pop(tag[0], []):
                     spell.heard.add(tag)
+                if tag[0] in self._open:
+                    self._open[tag[0]].heard.add(tag)
         for each in accusations_in(entry):
             self._take_accusation(entry, each)
 
@@ -113,10 +115,11 @@ class JournalSpells:
                 with suppress(Refused):
                     evidence = open_evidence(stamp.parts, entry.issuer, history_of(entry, self._roster),
                                              entry.roster_version)
-                    for part in evidence.parts.values() if isinstance(evidence, Evidence) else ():
-                        for device in part.relied_on & quiet_from.keys() if isinstance(part, Bearing) else ():
-                            if isinstance(part, Bearing) and part.at > quiet_from[device]:
-                                self._open.pop(device).cleared = part.at
+                    parts = evidence.parts.values() if isinstance(evidence, Evidence) else ()
+                    for bearing in (each for each in parts if isinstance(each, Bearing)):
+                        for device in bearing.relied_on & quiet_from.keys():
+                            if bearing.at > quiet_from[device]:
+                                self._open.pop(device).cleared = bearing.at
                                 del quiet_from[device]
 
     def _mark_those_among_many(self) -> None:

@@ -2,6 +2,8 @@
 
 An order is kept, and graded by whether it holds even if an issuer lied.
 
+**Status:** A row no longer inherits orders: see [orders without a chain](orders-without-a-chain.md). The rest stands.
+
 ## Problem
 
 A device captured its counter, waited for a neighbour's shot, and stamped a file 40 s later at the captured reading. The file held the digest of the

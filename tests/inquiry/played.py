@@ -3,11 +3,13 @@
 import itertools
 import json
 from pathlib import Path
+from random import Random
 from typing import Any
 
 from case import check_bundle, rows_of
 from mine import BUILD, FolderTest, run, text
 
+SOURCE = Path(__file__).resolve().parents[2]
 START, SECOND = 1_800_000_000 * 10**9, 10**9
 ANCHORS = 'anchor = {where = "portal", devices = 3}\n'
 ROUND = 20 * SECOND
@@ -146,6 +148,21 @@ class Played(FolderTest):
         said("bundle", self.archive, *words, "--out", bundle, "--jobs", 2)
         self.assertRegex(check_bundle(bundle)[1], "^VERIFIED")
         return {row["id"]: row for row in rows_of(bundle / "timeline.csv")}
+
+    def assert_verifiers_agree(self, source: Path, listed: dict[str, Row], random: Random) -> dict[str, Any]:
+        """The second with the timeline on every stamp, and with `meshtime verify` on some. Gives its verdicts."""
+        done = run("env", "-C", SOURCE, "/usr/bin/python3", "-B", "-m", "verifier", source,
+                   "--roster", self.archive / "roster")
+        self.assertIn(done.returncode, (0, 1), done.stderr)
+        second = {each["id"]: each for each in map(json.loads, done.stdout.splitlines())}
+        self.assertEqual([(row["caution"], second[name]) for name, row in listed.items()
+                          if (row["in_doubt"] == "0") != second[name]["verified"]][:2], [])
+        for verified in (True, False):
+            names = sorted(name for name in listed if second[name]["verified"] == verified)
+            for name in random.sample(names, min(3, len(names))):
+                first = said("verify", name, "--archive", source)
+                self.assertEqual((first["verified"], "error" in first), (verified, "error" in second[name]), first)
+        return second
 
     def assert_not_in_doubt(self, stamps: list[str]) -> None:
         listed = self.timeline(self.archive)[1]

@@ -4,18 +4,15 @@ MESHTIME_SEEDS=FIRST:END tries other seeds. The lab's clients never retry, so `t
 the readers to retries, on daemons.
 """
 
-import json
 import os
 import shutil
-import subprocess
 from collections import Counter
 from pathlib import Path
 from random import Random
 
 from mine import run, text
-from played import ANCHORS, Played, Row, said, span
+from played import ANCHORS, SOURCE, Played, Row, said, span
 
-SOURCE = Path(__file__).resolve().parents[2]
 DEVICES, DURATION_S = 16, 640
 LIES = ("offset", "two_faced", "tight", "edge", "garbage", "clone", "fuzz", "misquote")
 SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:3").split(":")))
@@ -23,7 +20,8 @@ SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:3").split(":")))
 
 def mishap(random: Random, at_s: int) -> list[str]:
     device, sign = f"devices = [{random.randrange(3, DEVICES)}]", random.choice((-1, 1))
-    step = f'do = "clock_fault", {device}, step_us = {sign * random.choice((300, 3000, 500_000, 20_000_000))}, for_s = 5'
+    step_us = sign * random.choice((300, 3000, 500_000, 20_000_000))
+    step = f'do = "clock_fault", {device}, step_us = {step_us}, for_s = 5'
     return random.choice((
         [f"at_s = {at_s}, {step}"],
         [f'at_s = {at_s}, do = "clock_fault", {device}, rate_ppm = {sign * random.choice((300, 3000))}, for_s = 20'],
@@ -56,21 +54,6 @@ def drawn(random: Random) -> str:
 class AnyAccident(Played):
     judged: Counter[str] = Counter()
 
-    def assert_verifiers_agree(self, source: Path, listed: dict[str, Row], random: Random) -> None:
-        """On every stamp with the timeline, and on some with `meshtime verify`."""
-        done = subprocess.run(["/usr/bin/python3", "-B", "-m", "verifier", source, "--roster", self.archive / "roster"],
-                              cwd=SOURCE, capture_output=True, text=True, check=False)
-        self.assertIn(done.returncode, (0, 1), done.stderr)
-        second = {each["id"]: each for each in map(json.loads, done.stdout.splitlines())}
-        self.assertEqual([(row["caution"], second[name]) for name, row in listed.items()
-                          if (row["in_doubt"] == "0") != second[name]["verified"]][:2], [])
-        for verified in (True, False):
-            names = sorted(name for name in listed if second[name]["verified"] == verified)
-            self.judged[f"verified: {verified}"] += len(names)
-            for name in random.sample(names, min(3, len(names))):
-                first = said("verify", name, "--archive", source)
-                self.assertEqual((first["verified"], "error" in first), (verified, "error" in second[name]), first)
-
     def assert_comparisons_are_true(self, listed: dict[str, Row], random: Random) -> None:
         sound = [name for name in listed if self.true_time(listed[name])]
         for place in random.sample(range(len(sound) - 3), 8):
@@ -82,13 +65,16 @@ class AnyAccident(Played):
             if int(listed[pair[1]]["after_all_to_row"] or 0) >= int(listed[pair[0]]["row"]):
                 self.assertEqual(found["order"], "before", "the timeline claims more than `compare`")
 
-    def assert_a_forger_turns_nothing(self, listed: dict[str, Row], random: Random) -> None:
+    def assert_a_forger_turns_nothing(self, listed: dict[str, Row], seed: int, random: Random) -> None:
         """A device shifts its own trails afterwards, so nothing is owed for its stamps."""
-        stamp = self.stamps[random.choice([name for name, row in listed.items() if row["group"] and name in self.stamps])]
+        stamp = random.choice([each for name, each in self.stamps.items() if listed.get(name, {}).get("group")])
         disks = Path(shutil.copytree(self.disks, self.home / "forged"))
-        if run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-B", SOURCE / "tests/bugs/inquiry/_shift_trails.py",
-               disks / stamp["device"], listed[stamp["id"]]["group"], random.choice((-6500, -900, 900, 6500))).returncode:
+        done = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-B",
+                   SOURCE / "tests/bugs/inquiry/_shift_trails.py", disks / stamp["device"], seed,
+                   listed[stamp["id"]]["group"], random.choice((-6500, -900, 900, 6500)))
+        if "it had no trail to forge" in done.stderr:
             return
+        self.assertEqual(done.returncode, 0, done.stderr)
         self.judged["forgeries"] += 1
         for each in self.stamps.values():
             each["faulty"] = "1" if each["device"] == stamp["device"] else each["faulty"]
@@ -105,6 +91,7 @@ class AnyAccident(Played):
         self.assertEqual([name for name, row in before.items() if row["status"] == "synchronized" and row["utc"]
                           and not listed[name]["utc"]], [], "notes took UTC away")
         self.judged["hindsight"] += sum(bool(row["hindsight"]) for row in listed.values())
+        self.judged["in doubt"] += sum(row["in_doubt"] == "1" for row in listed.values())
         self.assert_verifiers_agree(self.archive, listed, random)
         self.assert_comparisons_are_true(listed, random)
 
@@ -115,7 +102,7 @@ class AnyAccident(Played):
             said("bundle", self.archive, *chosen, "--out", bundle)
             self.assertIn("findings", said("audit", bundle))
             self.assert_verifiers_agree(bundle / "excerpt", self.timeline(bundle / "excerpt", *chosen)[1], random)
-        self.assert_a_forger_turns_nothing(listed, random)
+        self.assert_a_forger_turns_nothing(listed, seed, random)
 
         self.archive = self.home / "fewer"
         text("collect", self.archive, *random.sample(sorted(self.disks.iterdir()), 6),
@@ -128,4 +115,4 @@ class AnyAccident(Played):
                 self.check(seed)
             shutil.rmtree(self.home)
         print(dict(self.judged))
-        self.assertTrue(self.judged["hindsight"] and self.judged["verified: True"], self.judged)
+        self.assertTrue(self.judged["hindsight"] and self.judged["forgeries"], self.judged)

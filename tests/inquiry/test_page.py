@@ -86,6 +86,7 @@ class Page(Case):
         self.choose(rows, device)
         self.assertEqual(self.numbers(), wanted, "its rows are held against those of every device")
         self.assertIn("an event that is not shown, and no proven order", self.browser.text("#unordered"))
+        self.assertRegex(self.browser.text("#unordered"), r"may have been earlier as they are in doubt.* They are row")
         self.assertRegex(self.browser.text("#unordered"), rf"They are .*row {close[0] - 1} \(.*\) and row {close[0]}\b")
         self.choose(rows, rows[close[0] - 2]["device"])
         self.assertRegex(self.browser.text(f"#row{close[0] - 1} .order"), rf"Not shown to be before rows? .*{close[0]}")
@@ -125,6 +126,16 @@ class Page(Case):
         self.show(*BLAST, change=change)
         self.assertRegex(self.browser.text("#rows"), r"Data: CH₄ 2% .*Data: \\xe2\\x80\\xae54 .*Data: \\xe2\\x82\\xff")
         self.assertIn("3 of these events. For UTC, add between −4 ms and +16 ms", self.browser.text("#utc"))
+
+    def test_a_line_break_is_a_space_and_a_possible_retry_has_no_utc(self) -> None:
+        def change(data: Any) -> None:
+            row, at = data["rows"][0], data["columns"].index
+            row[at("data_text")], row[at("in_doubt")], row[at("no_later_than")] = r"CO\x0945 a\x5cb\x0a", "0", "1"
+            row[at("true_earliest_ns")] = row[at("true_latest_ns")] = row[at("time_ns")]
+
+        self.show(*BLAST, change=change)
+        self.assertRegex(self.browser.text("#row1"), r"No later than .*Data: CO 45 a\\b(?!\\)")
+        self.assertEqual(self.browser.text("#utc"), "")
 
     def test_jump_takes_the_times_that_are_printed_and_back_keeps_the_filter(self) -> None:
         row = self.show("--zone", "+10:00")[400]

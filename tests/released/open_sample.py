@@ -31,8 +31,12 @@ def check_evidence() -> None:
                   "--root", seal.name)
     require(checked.stdout.splitlines()[-1].startswith("VERIFIED"), checked.stdout)
     if VERSION != "0.4":
-        require(checked.stdout.splitlines()[-1] == "VERIFIED", checked.stdout)
         audit = (BUILD / "bin/meshtime", "audit", "bundle", "--root", seal.name)
+        if Path.cwd().name == "split":  # Its release printed hindsight time as mesh time.
+            for said in (checked.stdout, run(*audit).stderr):
+                require("41 rows give hindsight time as mesh time" in said, said)
+        else:
+            require(checked.stdout.splitlines()[-1] == "VERIFIED", checked.stdout)
         require(run(*audit).returncode == 0, run(*audit).stderr)
         for page in (Path("bundle/README.html"), Path("bundle/timeline.html")):
             for true, false in (("<h1>", "<h1>No "), ("an excerpt, whose", "an archive, whose")):
@@ -79,7 +83,7 @@ def resume(old: Path, folder: Path) -> None:
 
 def case(folder: Path) -> None:
     must("tar", "-xf", Path(__file__).with_name(f"version-{VERSION}.tar.xz"), "-C", folder)
-    for sample in ("accident", "daemons"):
+    for sample in (*["split"] * (folder / "split").exists(), "accident", "daemons"):
         os.chdir(folder / sample)
         check_evidence()
     go_on(folder / "daemons", folder / "mine")

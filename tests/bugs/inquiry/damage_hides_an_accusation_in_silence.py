@@ -1,6 +1,6 @@
 """A sealed archive loses the file that has the accusations of a device, whose false stamp is in a later file.
 
-Right: `verify` and `compare` exit 1 or tell of the damage, as `timeline` does, and `compare` gives no order.
+Right: `verify` and `compare` exit 1 or tell of the damage, and neither `compare` nor `timeline` gives an order.
 With CONTROL=1 nothing is lost.
 """
 
@@ -9,6 +9,7 @@ from pathlib import Path
 from _flagged_sensor import SENSOR, false_stamp
 from rig import require, text
 from rig.hosts import CONTROL, command
+from rig.inquiry import timeline
 from rig.surface import close_for_good
 
 
@@ -28,3 +29,5 @@ def case(folder: Path) -> None:
         require(done.returncode == 1 or "damaged" in said or "gone" in said,
                 f"a stamp that is 10 s out, and came after the gas, exits 0 from `{words[0]}`: {said}")
         require("came before" not in said, f"`{words[0]}` gives a false order: {said}")
+    [row] = [each for each in timeline(archive)[0] if each["id"] == stamp]
+    require(row["in_doubt"] == "1", f"`timeline` gives its false time and order: {row}")
