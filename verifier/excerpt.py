@@ -10,6 +10,8 @@ from .store import Store
 from .wire import SECOND, Bounds, Reader, require
 
 DEEPEST = 48
+LONGEST_COPYING = 20 * SECOND
+BEFORE_A_PROMPT_ENTRY = "no source had these entries, which precede one that was witnessed promptly"
 NO_FINDINGS = b"meshtime manifest 2\nroster\t0\t" + b"0" * 64 + b"\n"
 
 
@@ -108,7 +110,8 @@ class Excerpt:
         return [each for each in self.manifest.findings
                 if each.kind in losses + BLIND_SPOTS and (self.during or each.kind != "past head")
                 and (each.journal or each.device == WHOLE_ARCHIVE or self.chosen(each.device))
-                and self.in_span(Bounds(each.when.earliest - self.disorder, each.when.latest + self.disorder))]
+                and self.in_span(Bounds(each.when.earliest - self.disorder, each.when.latest + (
+                    LONGEST_COPYING if each.detail.startswith(BEFORE_A_PROMPT_ENTRY) else self.disorder)))]
 
     def check_complete(self) -> None:
         """Raises Refused unless it holds all that the root covers in its span, and nothing that the root does not."""

@@ -1,5 +1,6 @@
 #include "inquiry/selection.h"
 
+#include "inquiry/judge/dating.h"
 #include "inquiry/order.h"
 #include "inquiry/volume.h"
 
@@ -53,7 +54,7 @@ bool bears_on_all_devices(const Finding& finding) {
 
 Interval<MeshTime> hidden_by(const Finding& finding) {
   // A capture from before a head may be stamped after it, but none is stamped before it is taken.
-  const Nanos after = finding.kind == FindingKind::past_head ? 0 : kDisorder;
+  const Nanos after = finding.kind == FindingKind::past_head ? 0 : finding.detail.starts_with(kBeforeAPromptEntry) ? kLongestCopying : kDisorder;
   return {std::max(finding.when.earliest, MeshTime{kDisorder}) - kDisorder,
           std::min(finding.when.latest, kAllTime.latest - after) + after};
 }

@@ -16,7 +16,9 @@ A retired segment keeps the latest time of its stamps, and the gateway sends tha
 
 ## Test
 
-`tests/bugs/public/next_archive_is_whole_after_its_margin.py`. The tester's case, `next_archive_is_never_whole.py`, asks about a time 70 s after the start, and still fails, as V380: any gap is widened by 160 s, as the stamp after it may be of an old capture.
+`tests/bugs/public/next_archive_is_never_whole.py`. It asks about a time 70 s after the start, and at first still failed, as V380: any gap was widened by 160 s, as the stamp after it may be of an old capture.
+
+The gateway's own time for the retired records could have ended that, but nobody signs it. Receipts do better: the missing entries were signed before the next, so they are no later than when its holders had it. If two had it within 20 s, the gap now reaches only that far. Its words say so, which needs no new field in a manifest.
 
 ## Cost
 

@@ -280,7 +280,8 @@ Manifest::Share as_shown(Manifest::Share share, Rows& excerpt, DeviceId device) 
 /// As when a segment has been attached since.
 bool awaits_too_much(const Manifest& sealed, const Cut& fresh) {
   const auto awaits = [&](const std::pair<const DeviceId, Manifest::Share>& share) {
-    return std::ranges::any_of(share.second.findings, [&](const Finding& each) {
+    return std::ranges::any_of(share.second.findings, [&](Finding each) {
+      each.detail.clear();  // Earlier releases gave every gap the same reach.
       return each.kind == FindingKind::awaited && fresh.selection.may_miss(each);
     });
   };

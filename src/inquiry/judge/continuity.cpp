@@ -246,12 +246,24 @@ class LogCheck {
                                                                     {log_, ending_.held, entry.seq}));
   }
 
+  /// On the word of more holders than may lie.
+  [[nodiscard]] bool was_held_by(const Held& held, MeshTime time) const {
+    const Entry& entry = held.entries[0];
+    if (entry.stamps.empty() || shared_.flags.is_astray()) return false;
+    std::vector<Receipt> receipts = held.receipts;
+    std::erase_if(receipts, [&](const Receipt& each) { return !verify_receipt(each, roster_); });
+    const Corroboration heard = corroborate(entry, 0, shared_.hash(entry), receipts, roster_);
+    return std::ssize(heard.vouching) > roster_.rules().tolerated_faults && heard.contradicting.empty() &&
+           heard.existed_by && *heard.existed_by <= time;
+  }
+
   void take_place(Seq seq, Held& held) {
     const bool next = seq == ending_.held;
     if (!next) gaps_end_ = seq;
     const auto stated = dated_span(held.entries[0], shared_.flags.is_astray());
     if (!next && !may_start_at(held.entries[0])) {
-      shared_.miss(log_, ending_.held, seq, FindingKind::gap, "no source had these entries",
+      shared_.miss(log_, ending_.held, seq, FindingKind::gap,
+                   std::string(stated && was_held_by(held, stated->latest + kLongestCopying) ? kBeforeAPromptEntry : "no source had these entries"),
                    stated.value_or(kAllTime).latest);
     }
     if (stated) ending_.last_time = stated->earliest;
