@@ -46,8 +46,8 @@ int run_reconcile(const Arguments& arguments) {
                         counts.records.load(), counts.narrower.load(), counts.dated.load()));
   print_row("True time", fmt::format("{} are narrower or newly bounded", counts.narrower_true.load()));
   if (counts.hindsight > 0)
-    print_row("Hindsight",
-              fmt::format("{} records around splits are on one clock with the other side's", counts.in_hindsight.load()));
+    print_row("Hindsight", fmt::format("{} records around splits are on one clock with the other side's",
+                                       counts.in_hindsight.load()));
   if (counts.estimated > 0)
     print_row("Estimated", fmt::format("{} have a time that is not proven, as nobody watched their counters",
                                        counts.estimated.load()));

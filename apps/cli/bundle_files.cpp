@@ -229,9 +229,12 @@ std::vector<std::string> check_bundle(const fs::path& folder, std::size_t thread
   Bundled wanted = describe_excerpt(excerpt, threads, edition);
   std::vector<std::string> warnings;
   if (const std::set<std::string> unchecked = require_nothing_added(folder, wanted); !unchecked.empty())
-    warnings.push_back(fmt::format("not checked, and no part of the evidence: {}", fmt::join(unchecked, ", ")));
+    warnings.push_back(
+        fmt::format("not checked, and no part of the evidence: {}", fmt::join(unchecked, ", ")));
   if (excerpt.cut()->manifest.version < 4)
-    warnings.emplace_back("not checked, as its root is of 0.7 or earlier: which of a stopped device's last stamps have a caution");
+    warnings.emplace_back(
+        "not checked, as its root is of 0.7 or earlier: which of a stopped device's last stamps have a "
+        "caution");
   if (wanted.overclaims > 0) {
     warnings.push_back(fmt::format(
         "{} rows give hindsight time as mesh time, or an order that rests on a third device's word, as their "

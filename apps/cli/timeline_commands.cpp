@@ -140,8 +140,10 @@ int run_timeline(const Arguments& arguments) {
   const bool in_json = arguments.json() && (csv || page || parts);
   if (const auto doubt = utc_doubt(rows); doubt && !in_json) warn(describe(*doubt));
   if (const std::size_t lacking = count_without_hindsight(rows); lacking > 0 && !in_json) {
-    warn(fmt::format("{} events in holdover have no hindsight time, which would order more of them. It needs `meshtime "
-                     "reconcile` on the whole archive, most voters' journals and an unbroken counter", lacking));
+    warn(fmt::format(
+        "{} events in holdover have no hindsight time, which would order more of them. It needs `meshtime "
+        "reconcile` on the whole archive, most voters' journals and an unbroken counter",
+        lacking));
   }
   return warn_of_omissions(archive, query, events, in_json);
 }

@@ -79,9 +79,9 @@ std::string_view headline(TraceVerdict verdict, bool has_strands, bool states_a_
     return "CONTRADICTED: the mine's signed trails put {} at another time";
   if (has_strands)
     return "NOT ENOUGH EVIDENCE: too few trails are here to trace {}; none of them contradicts it";
-  return states_a_bound
-             ? "NOT ENOUGH EVIDENCE: {} rests only on an earlier interval of its issuer's, which names no source"
-             : "NOT TRACED: {} states no bound, as its issuer was unsynchronized";
+  return states_a_bound ? "NOT ENOUGH EVIDENCE: {} rests only on an earlier interval of its issuer's, which "
+                          "names no source"
+                        : "NOT TRACED: {} states no bound, as its issuer was unsynchronized";
 }
 
 int run_trace(const Arguments& arguments) {
@@ -101,7 +101,9 @@ int run_trace(const Arguments& arguments) {
                                       .set("strands", all),
                                   judgement));
   } else {
-    print_line(fmt::format(fmt::runtime(headline(verdict, !strands.empty(), rough_interval(record.stamp().answer).has_value())), id));
+    print_line(fmt::format(
+        fmt::runtime(headline(verdict, !strands.empty(), rough_interval(record.stamp().answer).has_value())),
+        id));
     print_row("Issuer", exhibits.describe_issuer(record));
     print_label_and_place(record, exhibits);
     exhibits.print_judgement(judgement);

@@ -60,9 +60,10 @@ std::string_view name(FindingKind kind);
 /// Ends the detail of entries that are `awaited` from the mine, and not from a retired segment.
 inline constexpr std::string_view kStillInTheMine = "; they may still be in the mine";
 
-/// Begins the detail of missing entries, if neighbours held the next within `kLongestCopying` of its time. They
-/// were signed before it, so their events cannot be much later.
-inline constexpr std::string_view kBeforeAPromptEntry = "no source had these entries, which precede one that was witnessed promptly";
+/// Begins the detail of missing entries, if neighbours held the next within `kLongestCopying` of its time.
+/// They were signed before it, so their events cannot be much later.
+inline constexpr std::string_view kBeforeAPromptEntry =
+    "no source had these entries, which precede one that was witnessed promptly";
 
 /// In place of a log, for a finding about no one device.
 inline constexpr LogId kWholeArchive{~DeviceId{0}};

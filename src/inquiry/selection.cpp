@@ -54,7 +54,9 @@ bool bears_on_all_devices(const Finding& finding) {
 
 Interval<MeshTime> hidden_by(const Finding& finding) {
   // A capture from before a head may be stamped after it, but none is stamped before it is taken.
-  const Nanos after = finding.kind == FindingKind::past_head ? 0 : finding.detail.starts_with(kBeforeAPromptEntry) ? kLongestCopying : kDisorder;
+  const Nanos after = finding.kind == FindingKind::past_head            ? 0
+                      : finding.detail.starts_with(kBeforeAPromptEntry) ? kLongestCopying
+                                                                        : kDisorder;
   return {std::max(finding.when.earliest, MeshTime{kDisorder}) - kDisorder,
           std::min(finding.when.latest, kAllTime.latest - after) + after};
 }

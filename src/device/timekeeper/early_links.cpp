@@ -18,7 +18,8 @@ std::optional<Bytes> EarlyLinks::note(Trail now) {
   for (const TrailLink& link : kept_.links) {
     if (has_link_to(now, link.neighbour) || link.when.latest < now.answer.counter.ns - kTrailGap) continue;
     // A trail has one link to each device. The next will have that to its new start.
-    std::erase_if(now.links, [&](const TrailLink& each) { return each.neighbour.device == link.neighbour.device; });
+    std::erase_if(now.links,
+                  [&](const TrailLink& each) { return each.neighbour.device == link.neighbour.device; });
     now.links.push_back(link);
   }
   kept_ = std::move(now);

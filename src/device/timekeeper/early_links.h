@@ -1,5 +1,5 @@
-// The links that a start had before its first trail. A stamp of that time may rest on a neighbour that is gone
-// by then, and nothing else would tie the two.
+// The links that a start had before its first trail. A stamp of that time may rest on a neighbour that is
+// gone by then, and nothing else would tie the two.
 #pragma once
 
 #include "device/evidence/trail.h"

@@ -263,7 +263,9 @@ class LogCheck {
     const auto stated = dated_span(held.entries[0], shared_.flags.is_astray());
     if (!next && !may_start_at(held.entries[0])) {
       shared_.miss(log_, ending_.held, seq, FindingKind::gap,
-                   std::string(stated && was_held_by(held, stated->latest + kLongestCopying) ? kBeforeAPromptEntry : "no source had these entries"),
+                   std::string(stated && was_held_by(held, stated->latest + kLongestCopying)
+                                   ? kBeforeAPromptEntry
+                                   : "no source had these entries"),
                    stated.value_or(kAllTime).latest);
     }
     if (stated) ending_.last_time = stated->earliest;

@@ -15,7 +15,8 @@ constexpr Nanos kPrompt = 20 * kMillisecond;
 /// A quiet device signs a head one silence later than it could, and that has two more to reach a gateway.
 constexpr Nanos kSilencesOfAHeadsWay = 3;
 constexpr std::string_view kDetail =
-    "its device may have stopped before neighbours could check its clock again (nothing here shows yet that it "
+    "its device may have stopped before neighbours could check its clock again (nothing here shows yet that "
+    "it "
     "ran on), so it can have been as late as they first saw it";
 
 /// By the later instant, the device or its neighbours would have found a fault that came before the first.
@@ -84,8 +85,7 @@ void LastStamps::report(const LogId& log, const FlagBook& flags, std::optional<M
     if (heard != flags.readings().end() && is_checked(reading, std::optional(heard->second.latest), rules))
       continue;
     if (was_cut_short_ || (can_be_closed && is_checked(time, std::optional(reached), rules)))
-      runs.add(
-          {log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kDetail)});
+      runs.add({log, seq, seq, std::nullopt, FindingKind::unwitnessed, std::string(kDetail)});
   }
   runs.flush();
 }

@@ -20,8 +20,8 @@ bool LostFlags::may_bear_on(const Entry& entry) const {
   if (journals_.empty()) return false;
   const auto has_lost = [&](DeviceId device) { return has_a_loss(device); };
   const std::vector<DeviceId> neighbours = judge_.archive().roster()->links(entry.log.device);
-  if (!has_lost_files_ &&
-      (neighbours.empty() ? std::ranges::none_of(devices_, has_lost) : std::ranges::none_of(neighbours, has_lost)))
+  if (!has_lost_files_ && (neighbours.empty() ? std::ranges::none_of(devices_, has_lost)
+                                              : std::ranges::none_of(neighbours, has_lost)))
     return false;
   const When when = occasion_of(entry).stated;
   return std::ranges::none_of(judge_.flags().hearers({entry.log.device, entry.log.boot}),

@@ -105,8 +105,8 @@ std::vector<Vigil> vigils_by(DeviceId watcher, const std::set<DeviceId>& watched
   return found;
 }
 
-std::vector<Vigil> vigils_among(const archive::Places& places, Rows& volume, const std::set<DeviceId>& watched,
-                                const CoverBook& covers) {
+std::vector<Vigil> vigils_among(const archive::Places& places, Rows& volume,
+                                const std::set<DeviceId>& watched, const CoverBook& covers) {
   std::vector<Vigil> found;
   for (const auto& [log, its] : places) {
     JournalVigils journal(watched, found);

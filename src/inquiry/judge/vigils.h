@@ -28,7 +28,7 @@ struct Vigil {
 std::vector<Vigil> vigils_by(DeviceId watcher, const std::set<DeviceId>& watched, const Archive& archive,
                              const CoverBook& covers, const Catalogue* catalogue);
 /// Those that some places of one device's journals show.
-std::vector<Vigil> vigils_among(const archive::Places& places, Rows& volume, const std::set<DeviceId>& watched,
-                                const CoverBook& covers);
+std::vector<Vigil> vigils_among(const archive::Places& places, Rows& volume,
+                                const std::set<DeviceId>& watched, const CoverBook& covers);
 
 }  // namespace meshtime::inquiry

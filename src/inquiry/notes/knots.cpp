@@ -140,7 +140,8 @@ class Tier {
   /// For its stamps in `served`. Others need a voter's note, stamps or no.
   void write(const Clock& clock, Interval<MeshTime> served, ReconcileCounts& counts) {
     const bool is_a_voter = std::ranges::count(seating_, device_) > 0;
-    served = {std::max(served.earliest, clock.knots[0].time), std::min(served.latest, clock.knots.back().time)};
+    served = {std::max(served.earliest, clock.knots[0].time),
+              std::min(served.latest, clock.knots.back().time)};
     for (const Candidates& passed : by_stretch(clock.knots)) {
       const Answer& first = passed[0].answer;
       const std::multiset<Counter> stamps = stamps_in(served, passed[0]);
@@ -156,7 +157,8 @@ class Tier {
       counts.in_hindsight += static_cast<std::uint64_t>(
           std::ranges::count_if(stamps, [&](Counter each) { return own.at(each).has_value(); }));
       judge_.archive().put_note(
-          device_, fmt::format("{}-hindsight-{}-{}", to_hex(first.boot), clock.knots[0].time.ns, span.earliest.ns),
+          device_,
+          fmt::format("{}-hindsight-{}-{}", to_hex(first.boot), clock.knots[0].time.ns, span.earliest.ns),
           note->bytes);
     }
   }
@@ -169,7 +171,8 @@ class Tier {
       const auto stretch = dossier_.counters().of(each.answer.boot).around(each.answer.counter);
       if (!stretch || std::ranges::count(knots, each.knot) == 0) continue;
       Candidates& passed = stretches[{each.answer.boot, stretch->earliest}];
-      if (passed.empty() ? each.seating == seating_ : std::ranges::count(passed, each.knot, &Candidate::knot) == 0)
+      if (passed.empty() ? each.seating == seating_
+                         : std::ranges::count(passed, each.knot, &Candidate::knot) == 0)
         passed.push_back(each);
     }
     std::vector<Candidates> all;
@@ -233,10 +236,11 @@ class Tier {
   Dossier dossier_;
 };
 
-/// By the readers' own rule, as a clock ends at the first knot that the voters' notes do not bear out. One that
-/// too few passed is left out. After a leg that they cannot vouch for, as in a blackout, another clock begins.
-std::vector<Clock> clocks_among(const std::vector<Knot>& knots, std::list<Tier>& voters, const Seating& seating,
-                                const Ratings& ratings) {
+/// By the readers' own rule, as a clock ends at the first knot that the voters' notes do not bear out. One
+/// that too few passed is left out. After a leg that they cannot vouch for, as in a blackout, another clock
+/// begins.
+std::vector<Clock> clocks_among(const std::vector<Knot>& knots, std::list<Tier>& voters,
+                                const Seating& seating, const Ratings& ratings) {
   std::vector<Clock> clocks;
   for (std::vector<std::vector<Knot>> open{knots}; !open.empty();) {
     Clock clock{std::move(open.back())};
@@ -244,9 +248,9 @@ std::vector<Clock> clocks_among(const std::vector<Knot>& knots, std::list<Tier>&
     if (clock.knots.size() < 2) continue;
     for (Tier& voter : voters) voter.add_passages(clock);
     if (clock.voters.empty()) continue;
-    const BorneOut found = borne_out(
-        {.knots = clock.knots, .voters = seating, .faulty_voters = clock.voters[0].faulty_voters}, clock.voters,
-        ratings);
+    const BorneOut found =
+        borne_out({.knots = clock.knots, .voters = seating, .faulty_voters = clock.voters[0].faulty_voters},
+                  clock.voters, ratings);
     const auto failing = clock.knots.begin() + static_cast<std::ptrdiff_t>(found.knots);
     if (failing == clock.knots.end()) {
       clocks.push_back(std::move(clock));
@@ -267,8 +271,9 @@ void write_hindsight(const Judge& judge, std::vector<Interval<MeshTime>> outages
                      std::size_t threads, ReconcileCounts& counts) {
   const std::vector<DeviceId> devices = judge.devices();
   for (const SplitSpan& span : spans_around(std::move(outages))) {
-    const archive::Places journals =
-        judge.catalogue() != nullptr ? judge.catalogue()->during(Stream::journal, span.knots) : archive::Places();
+    const archive::Places journals = judge.catalogue() != nullptr
+                                         ? judge.catalogue()->during(Stream::journal, span.knots)
+                                         : archive::Places();
     std::vector<Candidates> candidates(devices.size());
     run_jobs(threads, devices.size(), [&](std::size_t job) {
       candidates[job] = candidates_of(judge, devices[job], span.knots, journals);

@@ -30,6 +30,7 @@ std::vector<Interval<MeshTime>> splits_of(std::vector<Interval<MeshTime>> outage
   }
   std::ranges::stable_sort(counted, std::greater(), [](const auto& each) { return each.second; });
   std::vector<Interval<MeshTime>> splits;
+  splits.reserve(counted.size());
   for (const auto& [split, devices] : counted) splits.push_back(split);
   return splits;
 }
@@ -56,7 +57,8 @@ std::vector<SplitSpan> spans_around(std::vector<Interval<MeshTime>> outages) {
     });
     SplitSpan span{knots, knots, split.earliest - kLease};
     if (host != spans.end()) {
-      span = {knots.hull(host->knots), knots.hull(host->served), std::min(span.whole_until, host->whole_until)};
+      span = {knots.hull(host->knots), knots.hull(host->served),
+              std::min(span.whole_until, host->whole_until)};
     }
     const MeshTime from = host != spans.end() ? host->served.earliest : span.whole_until;
     for (const SplitSpan& other : spans) {

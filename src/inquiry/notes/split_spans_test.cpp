@@ -28,7 +28,8 @@ TEST(SplitSpans, EveryInstantOfEachSplitsFirstMinutesIsServedByOneClock) {
     for (const Interval<MeshTime>& split : splits) {
       for (MeshTime at = split.earliest - 60 * kSecond;
            at < std::min(split.latest, split.earliest + 420 * kSecond); at = at + 7 * kSecond) {
-        ASSERT_EQ(std::ranges::count_if(spans, [&](const SplitSpan& each) { return each.served.contains(at); }), 1)
+        ASSERT_EQ(
+            std::ranges::count_if(spans, [&](const SplitSpan& each) { return each.served.contains(at); }), 1)
             << seed;
       }
     }

@@ -108,16 +108,19 @@ class DeviceEvents {
             stamp.answer,
             corroborate(entry, index, signature->hash, receipts, roster, {}, query_.ended_keys_vouch));
         verdicts.judge(event, entry, *signature);
-        if (!event.timing.in_doubt && lost_flags_.may_bear_on(entry)) {
-          event.caution.append(event.caution.empty() ? "" : "; ").append(kFlagMayBeLost);
-          event.timing.in_doubt = true;
-        }
+        heed_damage(event, entry);
         add(std::move(event));
       } catch (const NotProven& failure) {
         found_.missing.push_back(
             {entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
       }
     }
+  }
+
+  void heed_damage(Event& event, const Entry& entry) const {
+    if (event.timing.in_doubt || !lost_flags_.may_bear_on(entry)) return;
+    event.caution.append(event.caution.empty() ? "" : "; ").append(kFlagMayBeLost);
+    event.timing.in_doubt = true;
   }
 
   [[nodiscard]] bool is_timeless(const Answer& answer) const {

@@ -17,7 +17,8 @@ RowEnds::RowEnds(std::span<const Timing* const> rows) : blocks_(1) {
       ends.at(kind) = {number, bounds.latest.ns};
     };
     const Answer& answer = timing->answer;
-    if (const auto& mesh = answer.interval; mesh && in_range(mesh)) add(0, {answer.era, {}, {}, {}, {}}, *mesh);
+    if (const auto& mesh = answer.interval; mesh && in_range(mesh))
+      add(0, {answer.era, {}, {}, {}, {}}, *mesh);
     if (const auto& truth = answer.true_interval; truth && in_range(truth)) add(1, {}, *truth);
     if (const auto& group = answer.group_interval; group && in_range(group))
       add(2, {answer.era, answer.group, {}, {}, {}}, *group);
@@ -31,9 +32,10 @@ RowEnds::RowEnds(std::span<const Timing* const> rows) : blocks_(1) {
     const std::vector<Edges>& halves = blocks_.back();
     std::vector<Edges> wholes(halves.size() / 2);
     for (std::size_t each = 0; each < wholes.size(); ++each) {
-      std::ranges::transform(halves[2 * each], halves[2 * each + 1], wholes[each].begin(), [](Edge a, Edge b) {
-        return a.scale == b.scale ? Edge{a.scale, std::max(a.at, b.at)} : Edge{};
-      });
+      std::ranges::transform(halves[2 * each], halves[2 * each + 1], wholes[each].begin(),
+                             [](Edge a, Edge b) {
+                               return a.scale == b.scale ? Edge{a.scale, std::max(a.at, b.at)} : Edge{};
+                             });
     }
     blocks_.push_back(std::move(wholes));
   }

@@ -9,7 +9,8 @@
 namespace meshtime::inquiry {
 
 /// A run counts only if all its rows share one scale with the later row, and end on that before it begins. So
-/// the order rests on those two issuers' words, and on no row between. verifier/row_ends.py must find the same.
+/// the order rests on those two issuers' words, and on no row between. verifier/row_ends.py must find the
+/// same.
 class RowEnds {
  public:
   explicit RowEnds(std::span<const Timing* const> rows);

@@ -25,6 +25,7 @@ class Joined {
       if (parents_[device] != kUnheard) by_root[root_of(device)].push_back(device);
     }
     std::vector<std::vector<DeviceId>> parts;
+    parts.reserve(by_root.size());
     for (auto& [root, part] : by_root) parts.push_back(std::move(part));
     std::ranges::sort(parts, {}, [](const auto& part) { return std::pair(-std::ssize(part), part[0]); });
     return parts;
@@ -67,8 +68,8 @@ class Numbers {
 };
 
 /// A device that changes its group may skip a round, so an instant has the links of two.
-std::map<std::int64_t, Joined> instants_of(std::int64_t first, std::int64_t last,
-                                           const Archive& archive, const Numbers& numbers, const TrailSource& trails) {
+std::map<std::int64_t, Joined> instants_of(std::int64_t first, std::int64_t last, const Archive& archive,
+                                           const Numbers& numbers, const TrailSource& trails) {
   std::map<std::int64_t, Joined> instants;
   for (const DeviceId device : archive.devices()) {
     for (const LoggedLinks& trail : trails(device, {first * kTrailGap, (last + 1) * kTrailGap})) {
@@ -76,7 +77,8 @@ std::map<std::int64_t, Joined> instants_of(std::int64_t first, std::int64_t last
         if (trail.dense || round < first || round > last) continue;
         const auto own = numbers.of(tag_of(trail.member));
         for (const DenseLink& link : trail.links) {
-          if (const auto other = numbers.of({link.device, link.start}); own && other) instants[round].link(*own, *other);
+          if (const auto other = numbers.of({link.device, link.start}); own && other)
+            instants[round].link(*own, *other);
         }
       }
     }

@@ -113,6 +113,16 @@ class Orderer {
     return between(first, second) == Order::before;
   }
 
+  /// From the top, until one is not shown to have come before that row.
+  void drop_first_proven(std::vector<RowRun>& open, std::size_t at) const {
+    for (std::size_t step = 0; step < kMostSteps && !open.empty(); ++step) {
+      const std::size_t block = ends_ ? ends_->proven_from(open[0].first, open[0].last + 1, at) : 0;
+      if (block == 0 && !before(open[0].first, at)) break;
+      open[0].first += std::max<std::size_t>(block, 1);
+      if (open[0].first > open[0].last) open.erase(open.begin());
+    }
+  }
+
   /// A row is left out only if it is compared with this one, alone or in a block. A chain through a third row
   /// would rest on that one's issuer.
   [[nodiscard]] std::vector<RowRun> unordered_above(std::size_t at) const {
@@ -141,12 +151,7 @@ class Orderer {
     const bool chains = met && !ends_;
     std::vector<RowRun> open = chains ? row(next).unordered : std::vector<RowRun>();
     if (!chains && next > 0) open.push_back({0, next - 1});
-    for (std::size_t step = 0; step < kMostSteps && !open.empty(); ++step) {
-      const std::size_t block = ends_ ? ends_->proven_from(open[0].first, open[0].last + 1, at) : 0;
-      if (block == 0 && !before(open[0].first, at)) break;
-      open[0].first += std::max<std::size_t>(block, 1);
-      if (open[0].first > open[0].last) open.erase(open.begin());
-    }
+    drop_first_proven(open, at);
     for (std::size_t steps = 0; !open.empty(); open.pop_back()) {
       std::size_t end = open.back().last + 1;
       for (; end > open.back().first && steps < kMostSteps; ++steps) {
@@ -249,7 +254,9 @@ std::size_t count_overclaims(std::span<const TimelineRow> earlier, std::span<con
   std::size_t count = 0;
   for (std::size_t each = 0; each < today.size(); ++each) {
     const auto& [then, now] = std::tie(earlier[each], today[each]);
-    if (prints_hindsight(then.event.timing) || shared(now.unordered, then.unordered) < shared(now.unordered, now.unordered)) ++count;
+    if (prints_hindsight(then.event.timing) ||
+        shared(now.unordered, then.unordered) < shared(now.unordered, now.unordered))
+      ++count;
   }
   return count;
 }

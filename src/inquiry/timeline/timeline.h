@@ -57,7 +57,8 @@ enum class Edition { of_0_5, of_0_6, before_hindsight, of_0_7, current };
 std::vector<TimelineRow> arrange(std::vector<Event> events, PairBook* pairs = nullptr,
                                  Edition edition = Edition::current);
 
-/// How many of the rows that an earlier edition gave claim an order, or a hindsight time, that today's do not.
+/// How many of the rows that an earlier edition gave claim an order, or a hindsight time, that today's do
+/// not.
 std::size_t count_overclaims(std::span<const TimelineRow> earlier, std::span<const TimelineRow> today);
 
 /// The time to tell people.

@@ -91,7 +91,8 @@ TEST(Timeline, NoLiarTurnsTheOrderOfTwoSoundRowsAndNoneThatCompareGivesIsLost) {
         const auto& [first, second] = std::tie(rows[above].event.timing, rows[at].event.timing);
         const auto has_it = [&](const RowRun& run) { return run.first <= above && above <= run.last; };
         const auto run = std::ranges::find_if(rows[at].unordered, has_it);
-        if (first.device == 0 || second.device == 0 || (run != rows[at].unordered.end() && !run->exact)) continue;
+        if (first.device == 0 || second.device == 0 || (run != rows[at].unordered.end() && !run->exact))
+          continue;
         ASSERT_EQ(run == rows[at].unordered.end(), compare(first, second).order == Order::before) << seed;
       }
     }
@@ -99,7 +100,8 @@ TEST(Timeline, NoLiarTurnsTheOrderOfTwoSoundRowsAndNoneThatCompareGivesIsLost) {
 }
 
 TEST(Timeline, HindsightChangesNoRowsClock) {
-  const Interval<MeshTime> mesh = Interval<MeshTime>{{1'800'000'000 * kSecond}, {1'800'000'000 * kSecond}}.widened(kMillisecond);
+  const Interval<MeshTime> mesh =
+      Interval<MeshTime>{{1'800'000'000 * kSecond}, {1'800'000'000 * kSecond}}.widened(kMillisecond);
   Event event{.timing = {1, {.boot = 1, .interval = mesh}}};
   event.timing.hindsight = Hindsight{1, {mesh.earliest, mesh.earliest + kMicrosecond}};
   const TimelineRow row = arrange({event}).at(0);
