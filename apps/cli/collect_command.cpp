@@ -5,6 +5,7 @@
 #include <set>
 
 #include <sodium.h>
+#include "archive/keepers.h"
 #include "collect_sources.h"
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
@@ -322,18 +323,17 @@ class Collection {
     if (!taken.back().problem.empty()) throw BadInput(taken.back().problem);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
     if (other && other->is_a_gateways() && arguments_.has("--keep-days")) {
-      require_admitted(other->store().folder() / archive::kKeepersFile, other->path() / ".collector",
-                       other->store().folder());
+      require_admitted(other->store().folder() / archive::kKeepersFile, other->store().folder());
       retired_ += relieve(intake_, *other, days_to_keep(arguments_)).segments;
     }
   }
 
   /// `note` is where the giver of the records in `folder` remembers its keepers.
-  void require_admitted(const fs::path& note, const fs::path& stem_of_0_6, const fs::path& folder) {
+  void require_admitted(const fs::path& note, const fs::path& folder) {
     const std::lock_guard lock(mutex_);
     const archive::Keeper keeper =
-        heeding_0_6(Archive::keeper_at(archive_.path()), archive_.path(), stem_of_0_6);
-    const std::string objection = keeper.identity == identity_ ? archive::Keepers(note).admit(keeper, folder)
+        Archive::keeper_at(archive_.path());
+    const std::string objection = keeper.identity == identity_ || !keeper.fault.empty() ? archive::Keepers({note}).admit(keeper, folder)
                                                                : "another folder has taken its place";
     if (!objection.empty())
       throw BadInput(
@@ -381,7 +381,7 @@ class Collection {
     });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
-    require_admitted(given_key_file(arguments_) += ".keepers", given_key_file(arguments_), source);
+    require_admitted(given_key_file(arguments_) += ".keepers", source);
     const Freed freed = device.free(safe, archive_, arguments_.has("--free-unsent"));
     acknowledged_ += freed.spans;
     kept_ += freed.kept;

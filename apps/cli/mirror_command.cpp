@@ -126,6 +126,8 @@ bool prepare_archive(const Arguments& arguments, const mirror::Plan& plan) {
   if (!roster) return false;
   check_authority(arguments, *roster);
   if (known) require_authority(*roster, *known);
+  if (const auto pinned = exists ? std::nullopt : pinned_authority(absolute(plan.key_file).parent_path()))
+    require_authority(*roster, *pinned);
   (void)given_collector(arguments, *roster);
   remember_authority(plan.key_file, *roster);
   exists ? inquiry::Archive(plan.archive).keep_roster(roster)

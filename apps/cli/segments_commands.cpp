@@ -4,6 +4,7 @@
 #include "common/base/error.h"
 #include "common/utc/utc.h"
 #include "exhibits.h"
+#include "host/os/mounts.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/retirement.h"
 #include "inquiry/names.h"
@@ -84,7 +85,9 @@ int confirm_folder(const Arguments& arguments) {
   if (arguments.json()) {
     print(Json::object().set("confirmed", is_archive ? "archive" : "shelf"));
   } else {
-    print_line(fmt::format("Records may now be given up to this {}", is_archive ? "archive" : "shelf"));
+    print_line(fmt::format("Records may now be given up to this {}", is_archive ? "archive" : "folder"));
+    if (const auto mount = mount_of(fs::canonical(is_archive ? folder / kSegmentsFolder : folder)))
+      print_row("Disk", fmt::format("{}, mounted at {}", mount->source, mount->point.string()));
   }
   return kYes;
 }
@@ -132,7 +135,7 @@ void add_segments_commands(Commands& commands) {
   commands.push_back(
       {"segments confirm",
        "Say that an archive or a shelf is on the disk that is meant, so that records may be given up to it",
-       {{"FOLDER", Parameter::required, "An archive's folder, or a shelf"}},
+       {{"FOLDER", Parameter::required, "An archive's folder or a shelf, which need not exist yet"}},
        confirm_folder});
   commands.push_back(
       {"segments lost", "Say that a former gateway's own archive will never be read",

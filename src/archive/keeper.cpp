@@ -14,24 +14,30 @@
 #include "host/os/entropy.h"
 #include "host/os/files.h"
 #include "host/os/medium.h"
+#include "host/os/mounts.h"
 
 namespace meshtime::archive {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kConfirm = "If it is the one that is meant, run `meshtime segments confirm` on it";
-
 /// As it is kept in the folder.
 struct Identity {
   std::uint64_t line = 0;
   std::uint64_t serial = 0;
   std::uint64_t birthmark = 0;  ///< Another one shows that the folder is a copy.
-  unsigned trust = 0;
+  unsigned trust = static_cast<unsigned>(Trust::unconfirmed);
+  std::uint64_t disk = 0;  ///< So does another of these. Version 0.7 kept neither it
+  std::uint64_t written_ns = 0;  ///< nor the rest.
+  bool is_again = false;  ///< It was confirmed already.
 };
 
 std::uint64_t word_for(const std::string& text) {
   return Reader(sha256(bytes_of(text))).word<std::uint64_t>();
+}
+
+std::uint64_t ns_of(std::chrono::system_clock::time_point date) {
+  return static_cast<std::uint64_t>(std::max<std::int64_t>(std::chrono::nanoseconds(date.time_since_epoch()).count(), 0));
 }
 
 std::string machine_id() {
@@ -43,7 +49,7 @@ std::string machine_id() {
 /// By the folder that it is made in, which two containers do not share as they share a path.
 std::uint64_t line_at(const fs::path& folder) {
   const fs::path real = nearest_existing(folder);
-  const bool is_root = is_mount_root(real);
+  const bool is_root = begins_a_volume(real);
   return word_for(fmt::format("{} {} {}", machine_id(), birthmark_of(is_root ? real : real.parent_path()),
                               is_root ? "" : real.filename().string()));
 }
@@ -57,45 +63,59 @@ std::uint64_t line_before_0_7(const fs::path& folder) {
 std::optional<Identity> identity_in(const fs::path& folder) {
   std::istringstream text(text_in(folder / kIdentityFile));
   Identity found;
-  return text >> found.line >> found.serial >> found.birthmark >> found.trust ? std::optional(found)
-                                                                              : std::nullopt;
+  if (!(text >> found.line >> found.serial >> found.birthmark >> found.trust) ||
+      found.trust > static_cast<unsigned>(Trust::confirmed))
+    return std::nullopt;
+  if (text >> found.disk >> found.written_ns >> found.is_again) return found;
+  found.disk = 0;
+  found.is_again = true;
+  found.written_ns = ns_of(std::chrono::file_clock::to_sys(last_write_time(folder / kIdentityFile)));
+  return found;
 }
 
-Identity write_identity(const fs::path& folder, const fs::path& records, std::uint64_t line, Trust trust) {
-  const Identity made{line, random_word(), birthmark_of(records), static_cast<unsigned>(trust)};
-  publish_with_reserve(
-      records, folder / kIdentityFile,
-      bytes_of(fmt::format("{} {} {} {}\n", made.line, made.serial, made.birthmark, made.trust)));
-  return made;
+Identity new_identity(const fs::path& records, std::uint64_t line, Trust trust) {
+  return {line, random_word(), birthmark_of(records), static_cast<unsigned>(trust), disk_of(records), date_ns()};
 }
 
-bool is_doubted(const fs::path& folder) {
+Bytes text_of(const Identity& identity) {
+  const std::string text = fmt::format("{} {} {} {} {} {} {:d}\n", identity.line, identity.serial, identity.birthmark,
+                                       identity.trust, identity.disk, identity.written_ns, identity.is_again);
+  return {text.begin(), text.end()};
+}
+
+bool is_on_its_disk(const Identity& identity, const fs::path& records) {
+  return identity.disk == 0 || identity.disk == disk_of(records);
+}
+
+/// Empty unless a disk is known to be missing.
+std::string missing_disk(const fs::path& records) {
+  const fs::path point = missing_mount_above(records);
+  return point.empty() ? "" : fmt::format("/etc/fstab has a disk for {}, which is not mounted. Mount it, or take that line out", point.string());
+}
+
+Keeper look_at(const fs::path& folder, const fs::path& records) {
+  const Mount mount = mount_of(nearest_existing(records)).value_or(Mount{});
+  const std::uint64_t volume = volume_of(records);
+  Keeper keeper{.volume = volume,
+                .is_in_memory = is_in_memory(records),
+                .path = word_for(machine_id() + (fs::weakly_canonical(absolute(folder)) / "").string()),
+                .mount = word_for(fmt::format("{}\n{}", mount.point.string(), mount.root.string())),
+                .may_be_on_root = !mount.point.has_relative_path(),
+                .found_ns = date_ns(),
+                .fault = missing_disk(records)};
+  if (!exists(records)) return keeper;
+  keeper.birthmark = birthmark_of(records);
   const std::optional<Identity> kept = identity_in(folder);
-  return kept && kept->trust == static_cast<unsigned>(Trust::doubted);
-}
-
-/// All that is in it may have been written while its disk was away.
-bool is_bare(const fs::path& folder, int depth = 3) try {
-  return std::ranges::all_of(fs::directory_iterator(folder), [&](const fs::directory_entry& inner) {
-    return fs::is_directory(inner.symlink_status()) &&
-           (is_doubted(inner) || (depth > 0 && !fs::is_empty(inner) && is_bare(inner, depth - 1)));
-  });
-} catch (const std::system_error&) {
-  return false;  // It is somebody else's.
-}
-
-struct Known {
-  std::string scope;
-  Keeper keeper;
-};
-
-/// The earliest first.
-std::vector<Known> known_in(const fs::path& note) {
-  std::vector<Known> all;
-  std::istringstream file(text_in(note));
-  for (Known next; file >> next.scope >> next.keeper.line >> next.keeper.identity >> next.keeper.volume;)
-    all.push_back(next);
-  return all;
+  keeper.line = kept ? line_at(folder) : line_before_0_7(folder);
+  if (!kept) return keeper;
+  const bool is_elsewhere = !is_on_its_disk(*kept, records);
+  keeper.identity = word_for(fmt::format("{} {}{}", kept->serial, keeper.birthmark, is_elsewhere ? " copied" : ""));
+  if (is_elsewhere || kept->birthmark != keeper.birthmark) return keeper;
+  keeper.line = kept->line;
+  keeper.trust = Trust(kept->trust);
+  keeper.is_confirmed_again = kept->is_again;
+  if (keeper.trust == Trust::confirmed) keeper.confirmed_ns = kept->written_ns;
+  return keeper;
 }
 
 }  // namespace
@@ -113,46 +133,53 @@ Keeper read_keeper(Reader& in) {
           in.varint(1) != 0};
 }
 
-Trust trust_at(const fs::path& folder) {
-  const fs::path above = nearest_existing(folder);
-  // A run that was cut short leaves its own folder empty, and closed to others.
-  const bool may_be_own =
-      exists(folder) && (status(above).permissions() & fs::perms::others_all) == fs::perms::none;
-  return is_doubted(above) || awaits_a_disk(folder) ||
-                 (!may_be_own && may_be_a_mount_point(above) && is_bare(above))
-             ? Trust::doubted
-             : Trust::plain;
+void write_whereabouts(Writer& out, const Keeper& keeper) {
+  for (const std::uint64_t word : {keeper.path, keeper.mount, keeper.confirmed_ns, keeper.found_ns}) out.word(word);
+  out.varint(keeper.may_be_on_root ? 1 : 0);
+  out.varint(keeper.is_confirmed_again ? 1 : 0);
 }
 
-void give_identity(const fs::path& folder, const fs::path& records, Trust trust) {
-  if (!identity_in(folder)) write_identity(folder, records, line_at(folder), trust);
+void read_whereabouts(Reader& in, Keeper& keeper) {
+  for (std::uint64_t* word : {&keeper.path, &keeper.mount, &keeper.confirmed_ns, &keeper.found_ns})
+    *word = in.word<std::uint64_t>();
+  keeper.may_be_on_root = in.varint(1) != 0;
+  keeper.is_confirmed_again = in.varint(1) != 0;
 }
 
-Keeper identify(const fs::path& folder, const fs::path& records) {
-  Keeper keeper{.volume = volume_of(records), .is_in_memory = is_in_memory(records)};
+std::uint64_t date_ns() { return ns_of(std::chrono::system_clock::now()); }
+
+Keeper identify(const fs::path& folder, const fs::path& records) try {
+  return look_at(folder, records);
+} catch (const std::system_error& error) {
+  return {.fault = fmt::format("it is not known where it is kept: {}", error.what())};
+}
+
+void give_identity(const fs::path& folder, const fs::path& records) {
   std::optional<Identity> kept = identity_in(folder);
-  if (!exists(records) || (!kept && fs::is_empty(records))) {
-    keeper.trust = trust_at(folder);
-    return keeper;
-  }
-  if (!kept) {
-    kept = write_identity(folder, records, line_before_0_7(folder),
-                          awaits_a_disk(folder) ? Trust::doubted : Trust::plain);
-  }
-  keeper.birthmark = birthmark_of(records);
-  keeper.identity = word_for(fmt::format("{} {}", kept->serial, keeper.birthmark));
-  const bool is_copy = kept->birthmark != keeper.birthmark;
-  keeper.line = is_copy ? line_at(folder) : kept->line;
-  if (!is_copy && kept->trust <= static_cast<unsigned>(Trust::confirmed)) keeper.trust = Trust(kept->trust);
-  return keeper;
+  if (kept && (kept->birthmark != birthmark_of(folder) || !is_on_its_disk(*kept, folder))) return;
+  const Identity made = new_identity(records, line_at(folder), Trust::unconfirmed);
+  // Its records may be a link to another disk.
+  if (kept && is_on_its_disk(*kept, records)) kept->birthmark = made.birthmark;
+  publish_file(folder / kIdentityFile, text_of(kept.value_or(made)), Publish::replace);
+}
+
+void give_late_identity(const fs::path& folder, const fs::path& records) {
+  if (identity_in(folder)) return;
+  publish_file(folder / kIdentityFile, text_of(new_identity(records, line_before_0_7(folder), Trust::unconfirmed)),
+               Publish::replace);
 }
 
 void confirm(const fs::path& folder, const fs::path& records) {
   require_lasting(records);
+  if (const std::string why = missing_disk(records); !why.empty())
+    throw BadInput(fmt::format("{} is not confirmed, as {}", folder.string(), why));
   make_folder(records);
   const std::optional<Identity> kept = identity_in(folder);
   // A copy takes over its original's line, so that the original is no longer given to.
-  write_identity(folder, records, kept ? kept->line : line_before_0_7(folder), Trust::confirmed);
+  const std::uint64_t line = kept ? kept->line : folder == records ? line_at(folder) : line_before_0_7(folder);
+  Identity made = new_identity(records, line, Trust::confirmed);
+  made.is_again = look_at(folder, records).trust == Trust::confirmed;
+  publish_with_reserve(records, folder / kIdentityFile, text_of(made));
 }
 
 bool lacks_disk_of_0_6(const fs::path& folder, const fs::path& stem) {
@@ -166,78 +193,9 @@ bool lacks_disk_of_0_6(const fs::path& folder, const fs::path& stem) {
         std::string line;
         std::getline(std::getline(lines, used), line);
         const fs::path point = line;
-        return point.is_absolute() && std::ranges::mismatch(point, real).in1 == point.end() &&
+        return point.is_absolute() && is_within(real, point) &&
                !(exists(point) && is_mount_root(point));
       });
-}
-
-Keeper heeding_0_6(Keeper keeper, const fs::path& folder, const fs::path& stem) {
-  if (keeper.trust == Trust::plain && lacks_disk_of_0_6(folder, fs::path(stem) += ".mount-"))
-    keeper.trust = Trust::doubted;
-  return keeper;
-}
-
-Keepers::Keepers(fs::path note, std::string scope) : note_(std::move(note)), scope_(std::move(scope)) {}
-
-std::vector<std::string> Keepers::scopes() const {
-  std::vector<std::string> all;
-  for (Known& each : known_in(note_)) all.push_back(std::move(each.scope));
-  return all;
-}
-
-std::string Keepers::doubt_of(const Keeper& keeper) const {
-  std::vector<Known> all = known_in(note_);
-  std::erase_if(all, [&](const Known& each) { return each.scope != scope_; });
-  const auto itself =
-      std::ranges::find(all, keeper.identity, [](auto& each) { return each.keeper.identity; });
-  if (itself != all.end()) {
-    // One on the root disk may lie under the mount point of any later disk.
-    const bool is_on_root = keeper.volume == volume_of("/");
-    const bool is_replaced = std::any_of(std::next(itself), all.end(), [&](const Known& each) {
-      return each.keeper.line == keeper.line || (is_on_root && each.keeper.volume != keeper.volume);
-    });
-    return is_replaced ? "another has since taken its place, whose disk perhaps is not mounted" : "";
-  }
-  if (all.empty() || keeper.trust == Trust::confirmed || keeper.volume == all.back().keeper.volume) return {};
-  // Memory is a new volume after each reboot. And the root disk cannot be the one that is away.
-  if (keeper.is_in_memory || all.back().keeper.volume == volume_of("/")) return {};
-  return "it is not on the disk that was last used, which perhaps is not mounted";
-}
-
-void Keepers::remember(const Keeper& keeper) const {
-  const auto is_it = [&](const Known& each) {
-    return each.scope == scope_ && each.keeper.identity == keeper.identity;
-  };
-  std::vector<Known> all = known_in(note_);
-  if (std::ranges::any_of(all, is_it)) return;
-  all.push_back({scope_, keeper});
-  std::string text;
-  for (const auto& [scope, each] : all)
-    text += fmt::format("{} {} {} {}\n", scope, each.line, each.identity, each.volume);
-  publish_with_reserve(note_.parent_path(), note_, bytes_of(text));
-}
-
-std::string Keepers::objection_to(const Keeper& keeper, const fs::path& giver) const {
-  if (keeper.is_in_memory && !(is_a_trial() && is_in_memory(giver)))
-    return "it is kept in memory, which a reboot would empty";
-  if (keeper.birthmark != 0 && keeper.birthmark == birthmark_of(giver))
-    return "it keeps its records in the very folder that would give them up";
-  const std::string doubt = keeper.trust == Trust::doubted
-                                ? "it is in what looks like a mount point whose disk is not mounted"
-                                : doubt_of(keeper);
-  return doubt.empty() ? doubt : fmt::format("{}. {}", doubt, kConfirm);
-}
-
-std::string Keepers::admit(const Keeper& keeper, const fs::path& giver) const {
-  std::string objection = objection_to(keeper, giver);
-  try {
-    if (objection.empty()) remember(keeper);
-  } catch (const std::runtime_error& error) {
-    // Each later one will have to be confirmed too.
-    if (keeper.trust != Trust::confirmed)
-      objection = fmt::format("nothing could tell it from another later ({}). {}", error.what(), kConfirm);
-  }
-  return objection;
 }
 
 }  // namespace meshtime::archive

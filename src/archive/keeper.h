@@ -1,23 +1,20 @@
-// Who an archive or a shelf is, and whether copies may be given up to it. The giver remembers those that it
-// has given to. See journal/archive/giving-up-a-copy.md.
+// Who an archive or a shelf is, and where, as the host that has its disk finds it. `Keepers` decides whether
+// copies may be given up to it. See journal/archive/confirmed-keepers.md.
 #pragma once
 
 #include <filesystem>
 #include <string>
-#include <vector>
 
 #include "common/base/codec.h"
 
 namespace meshtime::archive {
 
 inline constexpr const char* kIdentityFile = ".identity";
-/// A giver's note of its keepers.
-inline constexpr const char* kKeepersFile = "keepers";
 
 enum class Trust : std::uint8_t {
-  plain,
-  doubted,    ///< It is in what may be a mount point without its disk.
-  confirmed,  ///< An operator has said that this very folder is meant.
+  of_0_7,       ///< That version did not doubt it, and nobody has confirmed it.
+  unconfirmed,  ///< Version 0.7 gives nothing up to such a one.
+  confirmed,    ///< An operator has said that this very folder is meant, on this disk.
 };
 
 /// An archive or a shelf, as it is found now.
@@ -26,48 +23,43 @@ struct Keeper {
   std::uint64_t identity = 0;   ///< No other has it, not even a copy. Zero if it is yet to be made.
   std::uint64_t birthmark = 0;  ///< Of the folder with its records,
   std::uint64_t volume = 0;     ///< and where that is.
-  Trust trust = Trust::plain;
+  Trust trust = Trust::unconfirmed;
   bool is_in_memory = false;
+
+  // A mirror of version 0.7 tells none of these.
+  std::uint64_t path = 0;   ///< With its host.
+  std::uint64_t mount = 0;  ///< Which folder of its disk is mounted where.
+  bool may_be_on_root = true;
+  bool is_confirmed_again = true;  ///< Then it stands for all the earlier archives of its key.
+  std::uint64_t confirmed_ns = 0;  ///< By its host's date, as is
+  std::uint64_t found_ns = 0;      ///< this.
+
+  /// Why its host refuses it, whoever has confirmed it. A mirror then asks nothing, so this is never sent.
+  std::string fault;
 };
 void write_keeper(Writer& out, const Keeper& keeper);
 Keeper read_keeper(Reader& in);
+/// The fields that version 0.7 lacked.
+void write_whereabouts(Writer& out, const Keeper& keeper);
+void read_whereabouts(Reader& in, Keeper& keeper);
 
-// `folder` is an archive or a shelf, and `records` the folder that has its segments. These throw
-// std::runtime_error.
+/// By this host's clock.
+std::uint64_t date_ns();
 
-/// Of one that would be made there. It is doubted in a possible mount point that has nothing but doubted
-/// ones.
-Trust trust_at(const std::filesystem::path& folder);
-/// For one that has just been made. Trust it as `trust_at` said just before.
-void give_identity(const std::filesystem::path& folder, const std::filesystem::path& records, Trust trust);
-/// One that has records and no identity gains it here.
+// `folder` is an archive or a shelf, and `records` the folder that has its segments.
+
+/// It writes nothing and throws nothing. Whatever it cannot tell is a `fault`.
 Keeper identify(const std::filesystem::path& folder, const std::filesystem::path& records);
+
+// These throw std::runtime_error.
+
+/// For one that has just been made. It keeps the confirmation of the folder that it was made in.
+void give_identity(const std::filesystem::path& folder, const std::filesystem::path& records);
+/// For one of version 0.6, or whose identity is damaged. It does nothing to any other.
+void give_late_identity(const std::filesystem::path& folder, const std::filesystem::path& records);
 void confirm(const std::filesystem::path& folder, const std::filesystem::path& records);
 /// Whether version 0.6 noted that it used a disk above the folder, which is now not mounted. The names of its
 /// notes begin with `stem`.
 bool lacks_disk_of_0_6(const std::filesystem::path& folder, const std::filesystem::path& stem);
-/// The same keeper, doubted if that is so and it is not confirmed.
-Keeper heeding_0_6(Keeper keeper, const std::filesystem::path& folder, const std::filesystem::path& stem);
-
-/// What one giver remembers, in a file that others may share under another `scope`.
-class Keepers {
- public:
-  explicit Keepers(std::filesystem::path note, std::string scope = "-");
-
-  /// All that share the file, the earliest first.
-  [[nodiscard]] std::vector<std::string> scopes() const;
-  /// Why it may not be the one that is meant. Empty if nothing shows that.
-  [[nodiscard]] std::string doubt_of(const Keeper& keeper) const;
-  /// Throws std::runtime_error if the note cannot be written.
-  void remember(const Keeper& keeper) const;
-  /// Remembers it, if the records in the folder `giver` may be given up to it. Otherwise says why not.
-  [[nodiscard]] std::string admit(const Keeper& keeper, const std::filesystem::path& giver) const;
-  /// The same for all but the remembering, so it need not exist yet.
-  [[nodiscard]] std::string objection_to(const Keeper& keeper, const std::filesystem::path& giver) const;
-
- private:
-  std::filesystem::path note_;
-  std::string scope_;
-};
 
 }  // namespace meshtime::archive

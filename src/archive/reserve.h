@@ -17,5 +17,7 @@ void write_with_reserve(const std::filesystem::path& folder, const std::filesyst
 /// The same for these bytes. What is later added at the end of a file that `grows` finds room too.
 void publish_with_reserve(const std::filesystem::path& folder, const std::filesystem::path& file,
                           ByteView bytes, bool grows = false);
+/// The same for a small note, which leaves alone the room that retiring needs.
+void publish_note(const std::filesystem::path& file, ByteView bytes);
 
 }  // namespace meshtime::archive

@@ -307,10 +307,9 @@ bool Archive::owns(const fs::path& file) {
   return false;
 }
 
-void Archive::create(const fs::path& path, const Roster& roster, bool is_meant) {
+void Archive::create(const fs::path& path, const Roster& roster) {
   if (exists(path)) return;
   require_lasting(path);
-  const archive::Trust trust = is_meant ? archive::Trust::plain : archive::trust_at(path);
   // The folder of notes comes first, so that a creation that was cut short can be told from a stranger's
   // folder.
   if (!is_vacant(path) && !is_half_made(path) && !exists(path))
@@ -320,7 +319,7 @@ void Archive::create(const fs::path& path, const Roster& roster, bool is_meant) 
   change_mode(path, fs::perms::owner_all);
   make_folder(path / kNotesFolder, Owner::of_parent);
   archive::Store::create(path / kSegmentsFolder);
-  archive::give_identity(path, path / kSegmentsFolder, trust);
+  archive::give_identity(path, path / kSegmentsFolder);
   save_roster(path / kRosterFile, roster);
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 
 #include "common/base/codec.h"
 
@@ -54,6 +55,11 @@ Channel::Channel(const Descriptor& socket, const KeyPair& key, Role role)
     : link_(SSL_new(context_for(key).get()), SSL_free) {
   set_patience(socket, kPatience);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // So that `await` tells a slow host from one that has gone.
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
   require_made(link_ && SSL_set_fd(link_.get(), socket.get()) == 1);
   ERR_clear_error();
   require([&] { return role == Role::calls ? SSL_connect(link_.get()) : SSL_accept(link_.get()); });
@@ -95,6 +101,11 @@ Bytes Channel::read(std::size_t size) {
   for (std::size_t at = 0, more = 0; at < size; at += more)
     require([&] { return SSL_read_ex(link_.get(), &bytes[at], size - at, &more); });
   return bytes;
+}
+
+bool Channel::await(std::chrono::milliseconds span) const {
+  pollfd input{.fd = SSL_get_fd(link_.get()), .events = POLLIN};
+  return SSL_has_pending(link_.get()) == 1 || poll(&input, 1, static_cast<int>(span.count())) != 0;
 }
 
 Bytes Channel::receive(std::size_t most_bytes) {

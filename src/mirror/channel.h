@@ -3,6 +3,7 @@
 
 #include <openssl/types.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 
@@ -23,6 +24,8 @@ class Channel {
 
   [[nodiscard]] const PublicKey& peer() const { return peer_; }
   void send(ByteView message);
+  /// Whether something has come, or the other end has gone, within that time.
+  [[nodiscard]] bool await(std::chrono::milliseconds span) const;
   Bytes receive(std::size_t most_bytes);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/keepers.h"
 #include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
@@ -59,7 +60,10 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
   const bool is_of_0_5 = was_begun_by_0_5(archive_);
   intake_.tidies = false;
   archive_.prepare_to_add();
-  place_ = is_of_0_5 ? keeper().line & ~kOwnPlace : keeper().line | kOwnPlace;
+  archive::give_late_identity(path, path / inquiry::kSegmentsFolder);
+  const archive::Keeper found = keeper();
+  if (found.identity == 0) throw std::runtime_error(fmt::format("{} is not filled, as {}", path.string(), found.fault));
+  place_ = is_of_0_5 ? found.line & ~kOwnPlace : found.line | kOwnPlace;
   archive_.upkeep().mend();
   archive_.add({});
   lock_mark_ = archive::FileMark::of(path / inquiry::kMirrorLock);
@@ -90,6 +94,16 @@ void Depot::follow_roster() {
     if (const auto entry = roster_->entry(device); entry && entry->gateway && !entry->revoked)
       gateways_.push_back(device);
   }
+}
+
+std::string Depot::objection_to(const archive::Keeper& keeper, const std::filesystem::path& key_file) try {
+  using std::filesystem::path;
+  if (keeper.trust == archive::Trust::of_0_7 && archive::lacks_disk_of_0_6(archive_.path(), path(key_file) += ".mount-"))
+    return archive::kIsUnconfirmed;
+  const std::lock_guard lock(keepers_mutex_);
+  return archive::Keepers({path(key_file) += ".keepers"}).vouch_for(keeper);
+} catch (const std::system_error& error) {
+  return error.what();
 }
 
 RosterPtr Depot::roster() const {
@@ -157,6 +171,15 @@ std::string Depot::Reading::trouble() const {
   if (!problem.empty()) return problem;
   if (!lacked.empty()) return inquiry::kLacksRetired;
   return at_end && due.empty() && gaps.empty() ? "" : "it is still being read";
+}
+
+archive::Cursor Depot::Reading::stored() const {
+  archive::Cursor least = cursor;
+  if (problem.empty() && !lacked.empty()) return least;
+  for (const std::vector<Gap>* pass : {&due, &gaps}) {
+    for (const Gap& gap : *pass) least = gap.after.count < least.count ? gap.after : least;
+  }
+  return least;
 }
 
 void Depot::require_same_history(const std::string& source) const {

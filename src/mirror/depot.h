@@ -39,6 +39,8 @@ class Depot {
 
     /// Empty if the archive has all that the gateway has had.
     [[nodiscard]] std::string trouble() const;
+    /// See `Ask`. A gap that only retired records leave can never be filled, so it does not count.
+    [[nodiscard]] archive::Cursor stored() const;
   };
 
   /// Throws BadInput for an archive that a gateway or another mirror fills.
@@ -47,6 +49,8 @@ class Depot {
   /// See `Ask`.
   [[nodiscard]] std::uint64_t place() const { return place_; }
   [[nodiscard]] archive::Keeper keeper() const { return inquiry::Archive::keeper_at(archive_.path()); }
+  /// Why this host would have nothing given up to it. It remembers its keepers beside the key.
+  [[nodiscard]] std::string objection_to(const archive::Keeper& keeper, const std::filesystem::path& key_file);
   [[nodiscard]] RosterPtr roster() const;
   /// Takes an untrusted file, if it is a later version of the mine's.
   void keep_roster(Bytes file, std::optional<DeviceId> gateway = std::nullopt);
@@ -101,6 +105,7 @@ class Depot {
   std::counting_semaphore<> turns_{threads_};
   std::mutex queue_;  ///< For turns, so that whoever needs them all gets them.
 
+  std::mutex keepers_mutex_;
   mutable std::mutex mutex_;
   RosterPtr roster_;
   std::vector<DeviceId> gateways_;

@@ -12,12 +12,15 @@ constexpr unsigned kAtEnd = 1;
 constexpr unsigned kSkips = 2;
 constexpr unsigned kDatesRetired = 4;
 constexpr unsigned kHasTries = 8;
+constexpr unsigned kKnowsKeepers = 16;
 constexpr unsigned kWaits = 1;
 constexpr unsigned kRelieves = 2;
 constexpr unsigned kHoldsRetired = 4;
 constexpr unsigned kProves = 8;
 constexpr unsigned kWantsTries = 16;
 constexpr unsigned kNamesKeeper = 32;
+constexpr unsigned kPlacesKeeper = 64;
+constexpr unsigned kTellsStored = 128;
 constexpr std::size_t kMostWordsBytes = 500;
 
 Writer start(const archive::Cursor& cursor, unsigned flags) {
@@ -47,14 +50,21 @@ void require_sound(const Reader& in) {
 Bytes encode(const Ask& ask) {
   Writer out = start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
                                     (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0) |
-                                    (ask.wants_tries ? kWantsTries : 0) | (ask.keeper ? kNamesKeeper : 0));
+                                    (ask.wants_tries ? kWantsTries : 0) | (ask.keeper ? kNamesKeeper | kPlacesKeeper : 0) | (ask.stored ? kTellsStored : 0));
   out.varint(ask.roster_version);
   out.raw(ask.roster_head);
   if (ask.proves) {
     out.natural(ask.date_s);
     out.word(ask.place);
   }
-  if (ask.keeper) write_keeper(out, *ask.keeper);
+  if (ask.keeper) {
+    write_keeper(out, *ask.keeper);
+    write_whereabouts(out, *ask.keeper);
+  }
+  if (ask.stored) {
+    out.varint(ask.stored->count);
+    out.word(ask.stored->salt);
+  }
   return out.take();
 }
 
@@ -74,6 +84,8 @@ Ask decode_ask(ByteView bytes) {
     ask.place = in.word<std::uint64_t>();
   }
   if ((flags & kNamesKeeper) != 0) ask.keeper = archive::read_keeper(in);
+  if (ask.keeper && (flags & kPlacesKeeper) != 0) read_whereabouts(in, *ask.keeper);
+  if ((flags & kTellsStored) != 0) ask.stored = {in.varint(), in.word<std::uint64_t>()};
   require_sound(in);
   return ask;
 }
@@ -81,7 +93,7 @@ Ask decode_ask(ByteView bytes) {
 Bytes encode(const Haul& haul) {
   Writer out =
       start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) |
-                             (haul.retired_until ? kDatesRetired : 0) | (haul.tries.empty() ? 0 : kHasTries));
+                             (haul.retired_until ? kDatesRetired : 0) | (haul.tries.empty() ? 0 : kHasTries) | (haul.knows_keepers ? kKnowsKeepers : 0));
   out.natural(haul.reached.ns);
   for (const ByteView field :
        {bytes_of(haul.refusal), bytes_of(haul.problem), bytes_of(haul.addresses), ByteView(haul.roster)})
@@ -104,6 +116,7 @@ Haul decode_haul(ByteView bytes) {
   const std::uint64_t flags = in.varint();
   haul.at_end = (flags & kAtEnd) != 0;
   haul.skips = (flags & kSkips) != 0;
+  haul.knows_keepers = (flags & kKnowsKeepers) != 0;
   haul.reached = {in.natural(INT64_MAX / 2)};
   haul.refusal = read_words(in);
   haul.problem = read_words(in);

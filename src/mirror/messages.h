@@ -30,6 +30,8 @@ struct Ask {
   std::uint64_t place = 0;
   bool wants_tries = false;               ///< Of the retired segments that the news passes over.
   std::optional<archive::Keeper> keeper;  ///< In a relief. Version 0.6 did not say.
+  /// All before it is on the mirror's disk. It lags `after` while there are gaps. Version 0.7 did not say.
+  std::optional<archive::Cursor> stored;
 };
 
 struct Haul {
@@ -46,6 +48,7 @@ struct Haul {
   /// With all of those: none of their stamps is later. Version 0.5 did not say.
   std::optional<MeshTime> retired_until;
   Bytes tries;  ///< For `inquiry::read_tries`, if they were wanted.
+  bool knows_keepers = true;  ///< It goes by `archive::Keepers`. Earlier versions did not.
 };
 
 Bytes encode(const Ask& ask);

@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "archive/keepers.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/roster/signed_roster.h"
@@ -56,7 +57,8 @@ class Reliever {
   [[nodiscard]] bool is_at_work() const { return host_now() >= due_; }
   [[nodiscard]] const std::string& problem() const { return problem_; }
 
-  void step() {
+  /// See `Haul::knows_keepers`.
+  void step(bool knows_keepers) {
     // Another question would vouch for the part that failed.
     if (has_failed_) throw std::runtime_error("it is called again, to be relieved");
     const RosterPtr roster = depot_.roster();
@@ -74,9 +76,18 @@ class Reliever {
                     kRelieveAgainAfter);
       lacks_retired_ = lacks_retired_ || !ask.holds_retired;
     }
-    ask.keeper = heeding_0_6(depot_.keeper(), plan_.archive, plan_.key_file);
+    const archive::Keeper& keeper = ask.keeper.emplace(depot_.keeper());
+    std::string objection = depot_.objection_to(keeper, plan_.key_file);
+    if (objection.empty() && !knows_keepers && keeper.trust == archive::Trust::unconfirmed)
+      objection = archive::kIsUnconfirmed;
+    if (!objection.empty()) {
+      // A later question would vouch for the last part, which may have been read from another folder.
+      has_failed_ = is_in_a_pass_;
+      return rest(std::string(kGivesNothingUp) + objection, kAskAgainAfter);
+    }
     Haul haul = exchange(channel_, ask);
     depot_.keep_roster(std::move(haul.roster), gateway_);
+    is_in_a_pass_ = !haul.at_end;
     if (haul.at_end) {
       if (std::exchange(lacks_retired_, false) && haul.problem.empty())
         haul.problem =
@@ -107,6 +118,7 @@ class Reliever {
   DeviceId gateway_;
   HostTime due_;
   std::string problem_;
+  bool is_in_a_pass_ = false;
   bool is_for_packs_ = false;
   bool has_failed_ = false;
   bool lacks_retired_ = false;
@@ -179,21 +191,27 @@ class Line {
     Depot::Reading reading = depot_.begin(*gateway, address_);
     Reliever reliever(depot_, channel, *gateway, plan_);
     std::string addresses;
-    const auto read = [&](archive::Cursor after, bool waits, bool is_for_a_gap) {
+    bool knows_keepers = false;
+    const auto ask = [&](archive::Cursor after, bool waits, bool wants_tries) {
       const RosterPtr roster = depot_.roster();
-      Haul haul = exchange(channel, {.after = after,
-                                     .roster_version = roster->version(),
-                                     .roster_head = roster->head(),
-                                     .waits = waits,
-                                     .place = depot_.place(),
-                                     .wants_tries = !is_for_a_gap});
+      return exchange(channel, {.after = after,
+                                .roster_version = roster->version(),
+                                .roster_head = roster->head(),
+                                .waits = waits,
+                                .place = depot_.place(),
+                                .wants_tries = wants_tries,
+                                .stored = reading.stored()});
+    };
+    const auto read = [&](archive::Cursor after, bool waits, bool is_for_a_gap) {
+      Haul haul = ask(after, waits, !is_for_a_gap);
+      knows_keepers = haul.knows_keepers;
       depot_.take(haul, channel.peer(), reading, is_for_a_gap);
       if (!haul.addresses.empty()) addresses = std::move(haul.addresses);
     };
     for (bool is_idle = false; !stop.stop_requested() && (plan_.follows || !is_idle);) {
       read(reading.cursor, is_idle, false);
       if (const auto gap = depot_.next_gap(reading)) read(*gap, false, true);
-      if (reading.at_end && reliever.is_at_work()) reliever.step();
+      if (reading.at_end && reliever.is_at_work()) reliever.step(knows_keepers);
       is_idle = reading.at_end && !reliever.is_at_work() && reading.due.empty();
       const std::lock_guard lock(mutex_);
       state_.gateway = gateway;
@@ -201,6 +219,11 @@ class Line {
       state_.has_skipped = state_.has_skipped || reading.has_skipped;
       if (!reliever.is_at_work()) state_.unrelieved = reliever.problem();
       if (!addresses.empty()) state_.others = parse_address_list(std::exchange(addresses, {}), address_);
+    }
+    try {
+      // Only a question tells the gateway that the last answer is stored.
+      if (!plan_.follows && knows_keepers) ask(reading.cursor, false, false);
+    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the next run tells it.
     }
   }
 

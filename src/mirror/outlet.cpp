@@ -25,7 +25,9 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kLookEvery{25};
 constexpr Nanos kLongestWait = 3 * kSecond;
-constexpr Nanos kNoteEvery = 60 * kSecond;
+/// A mirror may be slow to store an answer. Meanwhile it must not keep retired files open.
+constexpr std::chrono::seconds kLetGoAfter(20);
+constexpr std::chrono::minutes kHangUpAfter(10);
 
 /// Less than a caller's patience, and more than a daemon needs to catch up after its start.
 constexpr Nanos kWaitForRosters = 17 * kSecond;
@@ -69,9 +71,10 @@ DeviceFiles load_gateway(const fs::path& folder, const KnownRosters& known) {
 /// One mirror's questions.
 class Session {
  public:
-  Session(const Descriptor& socket, const Outlet& outlet, Rosters& rosters)
+  Session(const Descriptor& socket, const Outlet& outlet, Rosters& rosters, Register& known)
       : outlet_(outlet),
         rosters_(rosters),
+        known_(known),
         roster_mark_(archive::FileMark::of(outlet.folder / kRosterFile)),
         device_(load_gateway(outlet.folder, rosters.now())),
         channel_(socket, device_.key, Channel::Role::answers) {}
@@ -79,6 +82,11 @@ class Session {
   /// `admit` is called once the key is proven, and may throw to refuse. It ends only by throwing.
   void serve(const std::function<void()>& admit) {
     for (bool first = true;; first = false) {
+      if (!first && !channel_.await(kLetGoAfter)) {
+        relief_ = {};
+        archive_.reset();
+        if (!channel_.await(kHangUpAfter)) throw std::runtime_error("it has stopped asking");
+      }
       const Bytes question = channel_.receive(kMostAskBytes);
       Haul haul;
       try {
@@ -110,13 +118,16 @@ class Session {
 
   /// Its failure, as on a full disk, must not stop the news.
   Haul relieve(const Ask& ask) try {
-    return relief_.answer(*archive_, *roster_, outlet_.retention, channel_.peer(), ask);
+    return relief_.answer(*archive_, *roster_, outlet_.retention, known_, channel_.peer(), ask);
   } catch (const std::runtime_error& error) {
     relief_ = {};
     return {.at_end = true, .problem = std::string("cannot be relieved: ") + error.what()};
   }
 
   Haul answer(const Ask& ask) {
+    // A question with no roster is only for that.
+    const bool is_for_news = ask.roster_version > 0 && !ask.relieves;
+    if (is_for_news) known_.hear(*roster_, {channel_.peer(), ask.place}, ask.stored.value_or(ask.after));
     if (!archive_) archive_ = std::make_unique<inquiry::Archive>(outlet_.archive, device_.roster);
     archive_->refresh();
     for (const HostTime until = host_now() + kLongestWait;
@@ -124,20 +135,14 @@ class Session {
       std::this_thread::sleep_for(kLookEvery);
     require_collector();
     Haul haul = ask.relieves ? relieve(ask) : load(*archive_, ask.after, ask.wants_tries);
-    // A question with no roster is only for that.
     if (const archive::SnapshotPtr now = archive_->snapshot();
-        ask.roster_version > 0 && !ask.relieves && (haul.at_end || haul.skips) &&
+        is_for_news && (haul.at_end || haul.skips) &&
         std::exchange(retired_, now->retired()) != now->retired()) {
       haul.retired = inquiry::retired_places(*now);
       haul.retired_until = inquiry::end_of_retired(*now);
     }
     if (haul.cursor.count == archive_->snapshot()->count())
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
-    if (ask.roster_version > 0 && !ask.relieves && haul.at_end && haul.problem.empty() &&
-        host_now() >= note_at_ && std::exchange(noted_, haul.cursor.count) != haul.cursor.count) {
-      note_mirror(*archive_, *roster_, {channel_.peer(), ask.place}, haul.cursor.count);
-      note_at_ = host_now() + kNoteEvery;
-    }
     // Even a shorter one, as only the mirror can tell whether that is of another history.
     if (const Roster& roster = *roster_;
         roster.head() != ask.roster_head &&
@@ -150,6 +155,7 @@ class Session {
 
   const Outlet& outlet_;
   Rosters& rosters_;
+  Register& known_;
   archive::FileMark roster_mark_;
   DeviceFiles device_;
   Channel channel_;
@@ -159,8 +165,6 @@ class Session {
   RangeSet retired_;  ///< As last told.
   Digest sent_head_{};
   Relief relief_;
-  std::optional<std::uint64_t> noted_;
-  HostTime note_at_;
   std::string addresses_;  ///< As last sent.
 };
 
@@ -191,10 +195,11 @@ void make_room(std::list<Caller>& callers) {
 
 void run_outlet(const Descriptor& listener, const Outlet& outlet, Briefings& briefings) {
   Rosters rosters(briefings);
+  Register known(outlet.folder, outlet.archive);
   std::atomic<std::size_t> mirrors = 0;
   const auto serve = [&](Caller& caller) {
     try {
-      Session(caller.socket, outlet, rosters).serve([&] {
+      Session(caller.socket, outlet, rosters, known).serve([&] {
         caller.state = Caller::admitted;
         if (++mirrors > kMostMirrors)
           throw std::runtime_error(fmt::format("it serves {} mirrors already", kMostMirrors));
@@ -202,7 +207,9 @@ void run_outlet(const Descriptor& listener, const Outlet& outlet, Briefings& bri
     } catch (const std::exception&) {
       shutdown(caller.socket.get(), SHUT_WR);
     }
-    if (caller.state.exchange(Caller::gone) == Caller::admitted) --mirrors;
+    if (caller.state.exchange(Caller::gone) != Caller::admitted) return;
+    --mirrors;
+    known.save_soon();
   };
   for (std::list<Caller> callers;;) {
     pollfd call{.fd = listener.get(), .events = POLLIN};

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "common/base/text.h"
-#include "device/roster/signed_roster.h"
 #include "inquiry/intake/retention.h"
 #include "inquiry/intake/retirement.h"
 
@@ -18,28 +16,6 @@ constexpr std::size_t kMostPacks = 32;
 constexpr Nanos kLongestReading = 3600 * kSecond;
 constexpr std::chrono::hours kConfirmAhead(25);
 constexpr std::chrono::days kWaitForSenior(30);
-
-/// Why nothing may be given up to that mirror. Empty if it may.
-std::string admit(const inquiry::Archive& archive, const Roster& roster, const inquiry::Retention& retention,
-                  const PublicKey& key, const archive::Keeper& keeper) {
-  const DeviceId collector = roster.holder(key).value();
-  const std::filesystem::path& folder = archive.store().folder();
-  const archive::Keepers keepers(folder / archive::kKeepersFile, std::to_string(collector));
-  if (!retention.relievers.empty()) {
-    return std::ranges::count(retention.relievers, roster.entry(collector).value().name) > 0
-               ? keepers.admit(keeper, folder)
-               : "gateway.relieved_by does not name its key";
-  }
-  for (const std::string& scope : keepers.scopes()) {
-    const auto first = parse_number<DeviceId>(scope);
-    if (first == collector) break;
-    if (const auto entry = first ? roster.entry(*first) : std::nullopt;
-        entry && entry->collector && !entry->revoked)
-      return fmt::format("the key of {} relieves it. Name those that may in gateway.relieved_by",
-                         describe_device(roster, *first));
-  }
-  return keepers.admit(keeper, folder);
-}
 
 }  // namespace
 
@@ -67,19 +43,17 @@ std::optional<Haul> Relief::next_places(const inquiry::Archive& archive) {
 }
 
 Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster,
-                    const std::optional<inquiry::Retention>& retention, const PublicKey& key,
+                    const std::optional<inquiry::Retention>& retention, Register& known, const PublicKey& key,
                     const Ask& ask) {
   if (!retention) return {.at_end = true, .problem = "keeps all its records, as it has no gateway.keep_days"};
   if (!ask.proves || !ask.keeper)
     return {.at_end = true, .problem = "keeps all its records until this mirror is upgraded"};
   if (keeper_ != ask.keeper->identity) {
     *this = {};
-    if (const std::string objection = admit(archive, roster, *retention, key, *ask.keeper);
+    if (const std::string objection = known.admit(roster, *retention, key, *ask.keeper);
         !objection.empty())
       return {.at_end = true, .problem = std::string(kGivesNothingUp) + objection};
     keeper_ = ask.keeper->identity;
-    senior_ = slowest_senior(archive, roster, {key, ask.place}, ask.date_s,
-                             ask.keeper->trust == archive::Trust::confirmed);
   }
   const std::chrono::days age = retention->age;
   if (segment_ && host_now() > lapses_at_)
@@ -93,13 +67,17 @@ Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster,
   lapses_at_ = host_now() + kLongestReading;
   // Either host may have too late a date.
   const std::int64_t date_s = std::min(inquiry::date_now(), ask.date_s);
-  for (const archive::SnapshotPtr now = archive.snapshot(); const auto& each : now->segments) {
+  const archive::SnapshotPtr now = archive.snapshot();
+  const auto senior = known.slowest_senior(*now, roster, key, ask);
+  for (const auto& each : now->segments) {
     if (!sent_.insert(each->name().text()).second || !inquiry::is_old(*each, age, date_s)) continue;
-    if (senior_ && senior_->count < each->name().end &&
+    if (senior && senior->count < each->name().end &&
         !inquiry::is_old(*each, age + kWaitForSenior, date_s)) {
       problem_ =
           fmt::format("keeps some records for up to {} more days, as the mirror of {} has yet to take them",
-                      kWaitForSenior.count(), senior_->name);
+                      kWaitForSenior.count(), senior->name);
+      if (senior->has_same_key)
+        problem_ += " into another archive. If this one replaces that, run `meshtime segments confirm` on it again";
       continue;
     }
     segment_ = each;

@@ -5,7 +5,7 @@
 #include "host/os/host_clock.h"
 #include "inquiry/intake/retention.h"
 #include "mirror/messages.h"
-#include "mirror/seniority.h"
+#include "mirror/register.h"
 
 namespace meshtime::mirror {
 
@@ -14,7 +14,7 @@ class Relief {
  public:
   /// `key` is the mirror's, which is a collector's in the roster.
   Haul answer(const inquiry::Archive& archive, const Roster& roster,
-              const std::optional<inquiry::Retention>& retention, const PublicKey& key, const Ask& ask);
+              const std::optional<inquiry::Retention>& retention, Register& known, const PublicKey& key, const Ask& ask);
 
  private:
   Haul next_part();
@@ -26,7 +26,6 @@ class Relief {
   std::set<std::string> sent_;                       ///< In this pass, as are those
   std::set<std::string> listed_;                     ///< whose places were.
   std::optional<std::uint64_t> keeper_;              ///< The identity of the archive that this pass is for.
-  std::optional<Senior> senior_;                     ///< It has yet to take what came after its count.
   std::string problem_;
   HostTime lapses_at_;
 };

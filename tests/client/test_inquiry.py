@@ -5,7 +5,7 @@ import json
 import stat
 from pathlib import Path
 
-from mine import BUILD, SOURCE, FolderTest, MineTest, ask, must, run, text, until
+from mine import BUILD, SOURCE, FolderTest, MineTest, ask, confirmed, must, run, text, until
 
 SAMPLES = SOURCE / "tests/records"
 ROSTER = ("--roster", SAMPLES / "roster")
@@ -78,8 +78,8 @@ class Live(MineTest):
         text("--device", self.device, "get", first, "--out", self.folder / "kept")
 
         with self.mine.unable_to_write(self.device):
-            self.assertIn("could not erase", text("collect", archive, self.device, *key, "--free", code=1))
-        free = (BUILD / "bin/meshtime", "collect", archive, *self.mine.devices, *key, "--free")
+            self.assertIn("could not erase", text("collect", confirmed(archive), self.device, *key, "--free", code=1))
+        free = (BUILD / "bin/meshtime", "collect", confirmed(archive), *self.mine.devices, *key, "--free")
         until(lambda: run(*free).returncode == 0, "the disk to work again")
         until(lambda: self.is_freed(first), "the device to free what is archived")
         text("export", archive, first, "--out", self.folder / "exported")

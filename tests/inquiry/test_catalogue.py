@@ -15,7 +15,7 @@ from random import Random
 from typing import Any
 
 from case import HERE, MISHAPS, check_bundle, cut_short, rows_of
-from mine import BUILD, FolderTest, must, run, text
+from mine import BUILD, FolderTest, confirmed, must, run, text
 from segments import Item, drop, items_in, read_rows, spoil, write_rows
 
 SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:3").split(":")))
@@ -303,7 +303,7 @@ class Retirement(Rig):
         root, before = self.ask("seal", archive)["root"], self.alike("audit", archive)
         early, late = (("timeline", archive, "--from", clock(at), "--to", clock(at + 20)) for at in (30, 800))
         answers = self.alike(*early), self.said(*late)[:2]
-        self.assertEqual(self.ask("segments", "retire", archive, shelf, "--keep-days", 0)["segments"], 1)
+        self.assertEqual(self.ask("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)["segments"], 1)
         for cache in ("cache", "fresh", None):
             self.assertNotRegex(self.said("audit", archive, "--root", root, cache=cache)[1], LOSS)
             self.assertIn("in a retired segment", self.said(*early, cache=cache)[2])
@@ -346,7 +346,7 @@ class Retirement(Rig):
                         self.ask("seal", archive, cache=random.choice(("cache", None)))
                     if random.random() < 0.6:
                         shelves.append(self.place(f"shelf{step}"))
-                        self.ask("segments", "retire", archive, shelves[-1], "--keep-days", 0)
+                        self.ask("segments", "retire", archive, confirmed(shelves[-1]), "--keep-days", 0)
                     self.add(archive, items)
                     if shelves and random.random() < 0.3:
                         text("segments", "attach", archive, shelves.pop(random.randrange(len(shelves))))
@@ -361,7 +361,7 @@ class Retirement(Rig):
     def test_no_edit_of_what_a_retired_segment_leaves_hides_its_stamps(self) -> None:
         archive = Path(shutil.copytree(self.whole, self.place("edited")))
         self.ask("seal", archive)
-        self.ask("segments", "retire", archive, self.place("shelf"), "--keep-days", 0)
+        self.ask("segments", "retire", archive, confirmed(self.place("shelf")), "--keep-days", 0)
         [left], question = archive.glob("segments/*.retired"), ("timeline", archive, "--from", clock(450), "--to",
                                                                 clock(460))
         self.assertNotRegex(self.said("audit", archive, cache=None)[1], LOSS)
@@ -379,7 +379,7 @@ class Retirement(Rig):
         archive, shelf = self.place("again"), self.place("shelf")
         self.ask("collect", archive, self.whole)
         events = text("events", archive)
-        self.ask("segments", "retire", archive, shelf, "--keep-days", 0)
+        self.ask("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
         self.assertEqual(self.ask("collect", archive, self.whole)["new_records"], 0)
         self.assertGreater(self.ask("collect", archive, self.folder / "mine/devices")["new_records"], 1000)
         self.ask("segments", "attach", archive, shelf)
@@ -390,7 +390,7 @@ class Retirement(Rig):
         question = ("timeline", archive, "--from", clock(100), "--to", clock(110))
         whole = self.said(*question)
         for how, calls in MISHAPS:
-            for move in (("retire", archive, shelf, "--keep-days", 0), ("attach", archive, shelf)):
+            for move in (("retire", archive, confirmed(shelf), "--keep-days", 0), ("attach", archive, shelf)):
                 for call in itertools.count(1):
                     failed = cut_short(call ** 3 if "write" in calls else call, "segments", *move, how=how, calls=calls)
                     said = self.said(*question)

@@ -1,6 +1,6 @@
 """`collect --free` on a running device whose disk has no room left. Runs in a mount namespace of its own."""
 
-from mine import BUILD, FolderTest, ask, must, run, text, until
+from mine import BUILD, FolderTest, ask, confirmed, must, run, text, until
 
 
 class FullDisk(FolderTest):
@@ -23,7 +23,7 @@ class FullDisk(FolderTest):
             issued += 1
         self.assertRegex(refused.stdout + refused.stderr, "full|No space|in doubt")
 
-        freed = ask("collect", archive, device, "--key", collector, "--roster", mine.roster, "--free")
+        freed = ask("collect", confirmed(archive), device, "--key", collector, "--roster", mine.roster, "--free")
         self.assertGreaterEqual(freed["new_records"], issued)
         until(lambda: run(*stamp).returncode == 0, "stamps to work again")
         self.assertEqual(ask("audit", archive)["faults"], 0)

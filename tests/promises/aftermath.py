@@ -12,7 +12,7 @@ import meshtime
 from clients import Clients, command, ids_in, timeline
 from host import edges_in
 from plan import FALL
-from rig import SOURCE
+from rig import SOURCE, confirmed
 from seen import Event, Fall, Issue, Seen, Stock, Trial
 from sites import Site
 from surface import MIRRORS, SHELF, run_for
@@ -183,7 +183,7 @@ class Aftermath:
                 self._seen.mishaps.append(f"`segments {words[0]}` said {said}")
 
         with_kills("mend", archive)
-        with_kills("retire", archive, shelf, "--keep-days", 0)
+        with_kills("retire", archive, confirmed(shelf), "--keep-days", 0)
         audit = command("audit", archive, "--root", root)
         self._try("retirement_unsaid", "the audit", (0, False), (audit["exit_code"], audit.get("sound")))
         self._try("retirement_unsaid", "the timeline", 1, run_for(600, "timeline", archive).exit_code)

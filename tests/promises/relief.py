@@ -20,7 +20,8 @@ class Relief(Surface):
         super().__init__(site, seen, folder)
         self._shelving, self._shelf = folder / MIRRORS[1], folder / SHELF
         self._shelf.mkdir()
-        assert command("segments", "confirm", self._shelf)["exit_code"] == 0
+        for keeper in (self._shelf, self._shelving, self._archive):
+            assert command("segments", "confirm", keeper)["exit_code"] == 0
         self._read_last: Printed = {}
 
     def _mirror(self, archive: Path) -> list[object]:

@@ -12,7 +12,7 @@ from pathlib import Path
 import meshtime
 from clients import command
 from plan import BACKUP_AGE_S, LONGEST_STOP_S, LOST_DISKS, OUTAGES, RESTARTS, Fault
-from rig import ask, text, within
+from rig import ask, confirmed, text, within
 from rows import SURFACE
 from seen import Seen, Struck
 from sites import Site
@@ -206,7 +206,8 @@ class Weather:
     def _free(self, device: int) -> None:
         with self._site.moving_archives:
             since = self._site.true()
-            said = command("collect", self.collected, self._site.devices[device], "--key", self._site.collector,
+            said = command("collect", confirmed(self.collected), self._site.devices[device], "--key",
+                           self._site.collector,
                            "--free", timeout_s=20)
         site = self._site
         hindered = any((device in fault.devices or fault.kind == "era") and fault.kind in OUTAGES

@@ -87,6 +87,7 @@ def surface(folder: Path) -> None:
     mirror_more("shelved")
     read = events(mirror)[1]
     text("segments", "mend", mirror)
+    text("segments", "confirm", "shelf")
     text("segments", "retire", mirror, "shelf", "--keep-days", 0)
     mirror_more("kept")
     mine.stop(how=signal.SIGTERM)

@@ -45,6 +45,7 @@ class History:
         for each in (self.archive, self.backup, self.shelf):
             each.parent.mkdir(parents=True)
         self.below, self.above = Disk(self.gateway.parent), Disk(folder / "disks")
+        self.confirm(self.archive, self.shelf)
         self.mine.settle()
         self.mirror_words = [*mirror_words(self.mine, self.archive)[1:], "--roster", str(self.mine.roster)]
         self.followers: list[subprocess.Popen[bytes]] = []
@@ -103,6 +104,10 @@ class History:
         self.check(code >= 0 or code == -signal.SIGKILL and fault in ("kill", "cut"), "a command has crashed")
         self.check(code != 2 or fault in ("full", "kill", "cut") or self.harmed, "sound work is refused")
         return code == 0
+
+    def confirm(self, *keepers: Path) -> None:
+        for each in keepers:
+            assert run(COMMAND, "segments", "confirm", each).returncode == 0
 
     def is_made(self, archive: Path) -> bool:
         return (archive / "format").exists()

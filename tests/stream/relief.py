@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from _surface import mirror_once, mirror_words
-from rig import Mine, archived, ask, eventually, require, run, status, text, until
+from rig import Mine, archived, ask, confirmed, eventually, require, run, status, text, until
 from segments import spoil
 
 
@@ -16,7 +16,7 @@ def case(folder: Path) -> None:
     archive, short, whole = folder / "all", mine.archives[0], mine.archives[4]
 
     def relieve() -> str:
-        return " ".join(json.loads(run(*mirror_words(mine, archive), "--relieve").stdout)["remarks"])
+        return " ".join(json.loads(run(*mirror_words(mine, confirmed(archive)), "--relieve").stdout)["remarks"])
 
     mine.stamp(2, "old")
     until(lambda: all("old" in archived(each) for each in (short, whole)) and status(mine.devices[2])["backlog"] == 0,
@@ -30,14 +30,14 @@ def case(folder: Path) -> None:
     eventually(60, lambda: "no gateway.keep_days" in relieve() and "old" not in archived(short), "it keeps all")
     require("old" in archived(archive), "it was given up for a copy that had rotted")
     require("old" in archived(whole), "a gateway gave it up without being set to")
-    require((confirmed := short / "segments/confirmed").exists(), "devices may not erase what was retired")
+    require((word := short / "segments/confirmed").exists(), "devices may not erase what was retired")
 
     mine.stop(4)
     mine.stamp(2, "new")
     eventually(90, lambda: "new" in archived(short) and status(mine.devices[2])["backlog"] == 0, "the device owes more")
     require("old" not in archived(short) and "lost something" not in mine.log(0), "it is taken for lost")
     require(ask("audit", short)["faults"] == 0, "what is retired is a fault")
-    confirmed.unlink()
+    word.unlink()
     shutil.rmtree(archive)
-    require("this archive lacks" in relieve() and [*archived(archive)] == ["new"] and not confirmed.exists(),
+    require("this archive lacks" in relieve() and [*archived(archive)] == ["new"] and not word.exists(),
             "an empty mirror vouches for what was retired")

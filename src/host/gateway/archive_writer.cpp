@@ -20,6 +20,7 @@ constexpr auto kKeepUpEvery = std::chrono::seconds(1);
 /// Somebody may be putting a backup in its place.
 constexpr auto kBeginAgainAfter = std::chrono::seconds(30);
 constexpr Nanos kLongestStep = 30 * kSecond;
+constexpr Nanos kNoteEvery = 10 * kSecond;
 constexpr auto kStopPatience = std::chrono::seconds(5);
 
 Seq places_read_for(const ArchiveBatch& batch) {
@@ -39,8 +40,8 @@ void take_turn(std::vector<ArchiveBatch>& waiting, std::vector<ArchiveBatch>& tu
 }
 
 /// Another path in its settings means another archive.
-archive::Keepers keepers_in(const std::filesystem::path& note, const std::filesystem::path& archive) {
-  return archive::Keepers(note, to_hex(sha256(bytes_of(archive.string()))).substr(0, 16));
+std::string scope_of(const std::filesystem::path& archive) {
+  return to_hex(sha256(bytes_of(archive.string()))).substr(0, 16);
 }
 
 }  // namespace
@@ -49,6 +50,7 @@ ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::pat
                              Platform& platform, Archived archived, std::optional<inquiry::Retention> keep)
     : path_(std::move(archive)),
       note_(std::move(note)),
+      keepers_({note_}),
       port_(port),
       platform_(platform),
       archived_(std::move(archived)),
@@ -146,7 +148,9 @@ void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHol
 }
 
 void ArchiveWriter::require_own() const {
-  std::string doubt = keepers_in(note_, path_).doubt_of(inquiry::Archive::keeper_at(path_));
+  const archive::Keeper found = inquiry::Archive::keeper_at(path_);
+  if (!found.fault.empty()) throw std::runtime_error(fmt::format("{} is not used, as {}", path_.string(), found.fault));
+  std::string doubt = keepers_.doubt_of_own(found, scope_of(path_));
   if (archive::lacks_disk_of_0_6(path_, note_)) doubt = "its disk is not mounted";
   if (doubt.empty()) return;
   throw std::runtime_error(fmt::format("{} is not used, as {}. To go on with what is there, delete {}",
@@ -163,8 +167,19 @@ void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::
     progress_ = host_now();
     require_running();
   });
-  if (!note_.empty()) keepers_in(note_, path_).remember(inquiry::Archive::keeper_at(path_));
   opened_ = true;
+  note_at_ = {};
+}
+
+void ArchiveWriter::note_own() try {
+  if (note_.empty() || host_now() < note_at_) return;
+  note_at_ = host_now() + kNoteEvery;
+  archive::give_late_identity(path_, path_ / inquiry::kSegmentsFolder);
+  const archive::Keeper found = inquiry::Archive::keeper_at(path_);
+  archive_->require_same();
+  if (found.fault.empty()) keepers_.remember(found, scope_of(path_));
+  if (keepers_.is_saved() && found.fault.empty()) note_at_ = HostTime::never();
+} catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is tried again.
 }
 
 void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster) {
@@ -212,6 +227,7 @@ void ArchiveWriter::work(DeviceId self) {
     std::string problem;
     try {
       if (!archive_) open(roster, self, source);
+      note_own();
       write(batches, roster);
       if (const MeshTime time = time_;
           std::exchange(noted, time) != time && !inquiry::was_replaced_since(*first_roster, *roster, self))

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "archive/keepers.h"
 #include "host/daemon/platform.h"
 #include "host/gateway/kept_archive.h"
 #include "host/os/mailbox.h"
@@ -50,6 +51,8 @@ class ArchiveWriter {
   /// Throws unless that is its own archive, or may take its place.
   void require_own() const;
   void open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source);
+  /// Remembers the open one as its own. A full disk only puts that off.
+  void note_own();
   /// Tells the device, and the log, how the archive stands.
   void tell(bool up, const std::string& problem);
   void show_state();
@@ -60,6 +63,7 @@ class ArchiveWriter {
 
   std::filesystem::path path_;
   std::filesystem::path note_;
+  archive::Keepers keepers_;  ///< The thread's own.
   Port& port_;
   Platform& platform_;
   Archived archived_;
@@ -74,6 +78,7 @@ class ArchiveWriter {
   // The thread's own.
   std::shared_ptr<KeptArchive> archive_;
   bool opened_ = false;
+  HostTime note_at_;
   bool failed_ = false;  ///< Since it was last opened.
   std::chrono::steady_clock::time_point last_seen_;
   Mailbox mailbox_;

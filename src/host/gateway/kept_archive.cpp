@@ -68,7 +68,7 @@ std::optional<DeviceId> claimant_in(const std::string& claim, DeviceId self, con
 }
 
 const fs::path& prepared(const fs::path& path, const Roster& roster) {
-  inquiry::Archive::create(path, roster, true);
+  inquiry::Archive::create(path, roster);
   return path;
 }
 

@@ -32,6 +32,8 @@ class KeptArchive {
   /// Retires those. It needs no object, as none can be had while the disk is full.
   static void retire_released(const std::filesystem::path& path, std::chrono::days keep, const Step& step);
 
+  /// Throws if the folder is no longer the archive that was opened.
+  void require_same() const;
   /// Whether anything may have been lost, or has come to work again, since the last call.
   bool take_change() { return std::exchange(changed_, false); }
   /// The devices to whose logs somebody else has added since the last call.
@@ -47,8 +49,6 @@ class KeptArchive {
   /// Whether another archive has lately read back those of these places that are retired.
   [[nodiscard]] bool is_confirmed(const LogId& log, RangeSet retired,
                                   const std::set<std::string>& confirmed) const;
-  /// Throws if the folder is no longer the archive that was opened.
-  void require_same() const;
   /// Saves the roster, if it is later than the one in the archive's folder.
   void follow(const RosterPtr& roster);
   /// False if the device has its fill of the disk.

@@ -45,7 +45,7 @@ bool may_set_chips_at_shutdown(const fs::path& root) {
 }
 
 std::vector<std::string> check_folder(const fs::path& folder) {
-  if (!is_in_memory(folder)) return {};
+  if (!is_seen_in_memory(folder)) return {};
   return {folder.string() + " is kept in memory, so a reboot loses its records. Only a trial allows that"};
 }
 

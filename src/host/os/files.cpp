@@ -85,7 +85,7 @@ void make_folder(const fs::path& folder, Owner owner) {
   for (fs::path step = fs::absolute(folder, error); step.has_relative_path() && !exists(step, error);
        step = step.parent_path())
     missing.push_back(step);
-  // Closed to others from the first, even if this is killed: see `archive::trust_at`.
+  // Closed to others from the first, even if this is killed.
   const fs::path named = folder.has_filename() ? folder : folder.parent_path();
   if (!missing.empty()) {
     create_directories(named.parent_path(), error);

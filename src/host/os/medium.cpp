@@ -6,7 +6,6 @@
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
-#include <mntent.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -17,28 +16,26 @@
 #include <array>
 #include <bit>
 #include <fstream>
-#include <memory>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "host/os/descriptor.h"
+#include "host/os/mounts.h"
 
 namespace meshtime {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Both are all zeros if they cannot be had.
-
 struct statx status_of(const fs::path& path) {
   struct statx found {};
-  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &found);
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &found) != 0) throw_errno("cannot look at " + path.string());
   return found;
 }
 
 struct statfs file_system_of(const fs::path& path) {
   struct statfs found {};
-  statfs(path.c_str(), &found);
+  if (statfs(path.c_str(), &found) != 0) throw_errno("cannot look at the disk of " + path.string());
   return found;
 }
 
@@ -94,19 +91,18 @@ bool has_btrfs_disk_in_memory(const fs::path& folder) {
 
 /// Only its options say which disk that is. The path may be out of sight, so it can only show harm.
 fs::path upper_layer_of(const fs::path& overlay) {
-  const dev_t device = device_of(overlay);
-  const std::string numbers = fmt::format(" {}:{} ", major(device), minor(device));
-  constexpr std::string_view kOption = ",upperdir=";
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    const std::size_t at = line.find(kOption);
-    if (at == std::string::npos || line.find(numbers) == std::string::npos) continue;
-    line.erase(0, at + kOption.size());
-    fs::path upper = line.substr(0, line.find(','));
-    const auto is_it = file_system_of(upper).f_blocks == file_system_of(overlay).f_blocks;
-    if (is_it && device_of(upper) != device) return upper;
-  }
-  return {};
+  fs::path upper = mount_of(overlay).value_or(Mount{}).upper_layer;
+  std::error_code unseen;
+  const bool is_it = fs::exists(upper, unseen) && device_of(upper) != device_of(overlay) &&
+                     file_system_of(upper).f_blocks == file_system_of(overlay).f_blocks;
+  return is_it ? upper : fs::path();
+}
+
+/// Some derive their id from a UUID. The rest give the device's number, which a reboot may change.
+std::array<std::uint32_t, 3> lasting_id_of(const fs::path& path) {
+  const struct statfs system = file_system_of(path);
+  const auto [low, high] = std::bit_cast<std::array<std::uint32_t, 2>>(system.f_fsid);
+  return {static_cast<std::uint32_t>(system.f_type), high == 0 ? 0 : low, high};
 }
 
 }  // namespace
@@ -133,22 +129,38 @@ bool is_in_memory(const fs::path& folder) {
          is_disk_in_memory(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)));
 }
 
+bool is_seen_in_memory(const fs::path& folder) try {
+  return is_in_memory(folder);
+} catch (const std::system_error&) {
+  return false;
+}
+
 bool is_a_trial() {
   const char* given = std::getenv("MESHTIME_TRIAL");  // NOLINT(concurrency-mt-unsafe): set before any thread.
   return given != nullptr && std::string_view(given) == "1";
 }
 
 void require_lasting(const fs::path& folder) {
-  if (is_a_trial() || !is_in_memory(folder)) return;
+  if (is_a_trial() || !is_seen_in_memory(folder)) return;
   throw BadInput(fmt::format(
       "{} is kept in memory, so a reboot would lose its records. Put it on a disk, or set MESHTIME_TRIAL=1 "
       "if this is only a trial",
       folder.string()));
 }
 
+bool is_within(const fs::path& path, const fs::path& folder) {
+  return std::ranges::mismatch(folder, path).in1 == folder.end();
+}
+
 bool is_mount_root(const fs::path& folder) {
-  return (status_of(folder).stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || !folder.has_relative_path() ||
-         device_of(folder) != device_of(folder.parent_path());
+  const struct statx found = status_of(folder);
+  // Linux has told since 5.8.
+  if ((found.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) == 0) return mount_of(folder).value_or(Mount{"/"}).point == folder;
+  return (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+bool begins_a_volume(const fs::path& folder) {
+  return (status_of(folder).stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || !folder.has_relative_path() || device_of(folder) != device_of(folder.parent_path());
 }
 
 std::uint64_t birthmark_of(const fs::path& folder) {
@@ -161,38 +173,16 @@ std::uint64_t birthmark_of(const fs::path& folder) {
   return mixed({renumbers ? 0 : found.stx_ino, static_cast<std::uint64_t>(born.tv_sec), born.tv_nsec});
 }
 
+std::uint64_t disk_of(const fs::path& folder) {
+  const auto [type, low, high] = lasting_id_of(nearest_existing(folder));
+  return mixed({type, low, high});
+}
+
 std::uint64_t volume_of(const fs::path& folder) {
   fs::path root = nearest_existing(folder);
-  while (!is_mount_root(root)) root = root.parent_path();
-  const struct statfs system = file_system_of(root);
-  const auto [low, high] = std::bit_cast<std::array<std::uint32_t, 2>>(system.f_fsid);
-  // Some derive their id from a UUID. The rest give the device's number, which a reboot may change.
-  return mixed({static_cast<std::uint32_t>(system.f_type), high == 0 ? 0 : low, high, birthmark_of(root)});
-}
-
-bool may_be_a_mount_point(const fs::path& folder) {
-  std::error_code unknown;
-  const bool is_temporary =
-      (fs::status(folder.parent_path(), unknown).permissions() & fs::perms::sticky_bit) != fs::perms::none;
-  return !is_mount_root(folder) && device_of(folder) == device_of("/") && !is_temporary;
-}
-
-bool awaits_a_disk(const fs::path& folder) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent(_PATH_MNTTAB, "re"), endmntent);
-  const fs::path real = nearest_existing(folder);
-  std::array<char, 4 * PATH_MAX> text{};
-  for (mntent line{}; table && getmntent_r(table.get(), &line, text.data(), text.size()) != nullptr;) {
-    // By its name and not by what it is, as another line's server may hang.
-    const fs::path point = (fs::path(line.mnt_dir) / "").lexically_normal().parent_path();
-    const auto is_under = [&](const fs::path& path) {
-      return std::ranges::mismatch(point, path).in1 == point.end();
-    };
-    if (point.is_absolute() && point.has_relative_path() &&
-        (is_under(real) || is_under(fs::absolute(folder).lexically_normal())) &&
-        !(exists(point) && is_mount_root(point)))
-      return true;
-  }
-  return false;
+  while (!begins_a_volume(root)) root = root.parent_path();
+  const auto [type, low, high] = lasting_id_of(root);
+  return mixed({type, low, high, birthmark_of(root)});
 }
 
 }  // namespace meshtime

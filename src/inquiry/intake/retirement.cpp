@@ -4,12 +4,12 @@
 
 #include "archive/draft.h"
 #include "archive/holdings.h"
+#include "archive/keepers.h"
 #include "archive/proof.h"
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "common/utc/utc.h"
 #include "host/os/files.h"
-#include "host/os/folder.h"
 #include "inquiry/custody/item_tree.h"
 #include "inquiry/intake/remains.h"
 #include "verify/cover.h"
@@ -24,7 +24,6 @@ using archive::Segment;
 
 /// A stamp from further in the future than this says nothing of a segment's age.
 constexpr std::int64_t kDatesAgreeS = 3600;
-constexpr std::uint64_t kRoomForANote = 1 << 20;
 
 /// Whether the copy reads back from its disk as the segment of that name.
 bool copy_segment(const archive::SegmentName& name, const fs::path& from, const fs::path& to) {
@@ -113,7 +112,7 @@ Retired retire(const Archive& archive, const Retiring& how) {
 
 Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::path& folder) {
   const fs::path& own = archive.store().folder();
-  const archive::Keepers keepers(own / archive::kKeepersFile);
+  archive::Keepers keepers({own / archive::kKeepersFile});
   const auto refuse_if = [&](const std::string& objection) {
     if (!objection.empty())
       throw BadInput(fmt::format("nothing is retired to {}, as {}", folder.string(), objection));
@@ -124,14 +123,8 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
   };
   refuse_if(std::ranges::any_of(files_in(folder), is_an_archives) ? "an archive keeps its own files there"
                                                                   : "");
-  refuse_if(keepers.objection_to(
-      archive::heeding_0_6(archive::identify(folder, folder), folder, archive.folder() / ".shelf"), own));
-  make_folder(folder);
-  archive::give_identity(folder, folder, archive::Trust::plain);
   const archive::Keeper shelf = archive::identify(folder, folder);
-  // On a full disk the note waits, as the reserve of version 0.6 is only one file.
-  const bool has_room = room_in(own).value_or(DiskRoom{kRoomForANote}).bytes >= kRoomForANote;
-  if (has_room) refuse_if(keepers.admit(shelf, own));
+  refuse_if(keepers.admit(shelf, own));
   const auto copy = [&](const Segment& segment) {
     if (!copy_segment(segment.name(), own, folder)) {
       fs::remove(folder / segment.file(kDataEnding).filename());
@@ -142,7 +135,7 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
                   : "another folder has taken its place");
   };
   const Retired done = retire(archive, {.age = age, .secure = copy, .shelf = folder});
-  if (!has_room) std::ignore = keepers.admit(shelf, own);
+  keepers.save();  // A full disk may only now have room.
   return done;
 }
 

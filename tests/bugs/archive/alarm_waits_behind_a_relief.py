@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import Mine, archived, require, text, until
+from rig import Mine, archived, confirmed, require, text, until
 from rig.archives import GATEWAY, states, uploaded
 from rig.surface import mirror_words
 
@@ -26,7 +26,8 @@ def case(folder: Path) -> None:
     time.sleep(2)
     slow = ("strace", "-f", "-o", "/dev/null", "-e", "trace=write,sendto",
             "-e", "inject=write,sendto:delay_enter=700000")
-    subprocess.Popen([*slow, *mirror_words(mine, archive), "--follow", "--relieve"], stdout=subprocess.DEVNULL)
+    subprocess.Popen([*slow, *mirror_words(mine, confirmed(archive)), "--follow", "--relieve"],
+                     stdout=subprocess.DEVNULL)
     until(lambda: "retired" in states(kept), "the relief")
     mine.client(2).stamp(meshtime.Event.of(b"CH4=2.1%", label="gas", urgent=True))
     until(lambda: "gas" in archived(archive), "the alarm")

@@ -6,7 +6,7 @@ A covered record of that span must verify, as it did before. With CONTROL=1 ever
 import time
 from pathlib import Path
 
-from rig import Mine, require, text
+from rig import Mine, confirmed, require, text
 from rig.archives import CONTROL, command, own_cache, timeline, uploaded
 
 
@@ -27,7 +27,7 @@ def case(folder: Path) -> None:
     text("collect", archive, mine.archives[0], "--roster", mine.roster)
     text("verify", blast.id, "--archive", archive)
 
-    text("segments", "retire", archive, shelf, "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     text("segments", "attach", archive, shelf, *([] if CONTROL else span))
     assert timeline(archive, *span)[0] == 0
     done = command("verify", blast.id, "--archive", archive)

@@ -7,7 +7,7 @@ With CONTROL=1 the bad sector is another one of that file, which holds stamps.
 import time
 from pathlib import Path
 
-from rig import Mine, require, text
+from rig import Mine, confirmed, require, text
 from rig.archives import CONTROL, bad_sector, command, grow_to, own_cache, pages_of_rows, timeline, uploaded, verdict
 
 
@@ -27,7 +27,7 @@ def case(folder: Path) -> None:
     text("segments", "mend", archive)
     text("collect", archive, kept)
     assert issued <= timeline(archive, *span)[1]
-    text("segments", "retire", archive, shelf, "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     uploaded(mine, "the mine goes on")
     text("collect", archive, kept)
 

@@ -7,15 +7,15 @@ The days are minutes here, and it takes seven. With CONTROL=1 nothing is retired
 import time
 from pathlib import Path
 
-from rig import Mine, require, text
+from rig import Mine, confirmed, require, text
 from rig.archives import CONTROL, own_cache, states
 
 
 def case(folder: Path) -> None:
     own_cache(folder)
     mine, archive, shelf = Mine(folder, 5), folder / "all", folder / "shelf"
-    nightly = ["collect", archive, *mine.devices, "--key", mine.collector, "--free"]
-    retire = ["segments", "retire", archive, shelf, "--keep-days", 0]
+    nightly = ["collect", confirmed(archive), *mine.devices, "--key", mine.collector, "--free"]
+    retire = ["segments", "retire", archive, confirmed(shelf), "--keep-days", 0]
     mine.settle()
     began = int(time.time())
     mine.stamp(2, "blast")

@@ -8,7 +8,7 @@ two hours on, and must not delete the only copy. With CONTROL=1 there is no bad 
 import shutil
 from pathlib import Path
 
-from rig import Mine, require, text
+from rig import Mine, confirmed, require, text
 from rig.archives import CONTROL, at_another_time, bad_sector, command, own_cache, pages_of_rows, timeline, uploaded
 
 
@@ -20,8 +20,8 @@ def case(folder: Path) -> None:
     old = {mine.stamp(2, f"old {each}")[0].id for each in range(100)}
     uploaded(mine, "the last old one")
     text("segments", "mend", kept)
-    text("collect", archive, kept, "--keep-days", 0)
-    text("segments", "retire", archive, shelf, "--keep-days", 0)
+    text("collect", confirmed(archive), kept, "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     [shelved] = shelf.glob("0*")
 
     listing = archive / "segments" / shelved.with_suffix(".list").name

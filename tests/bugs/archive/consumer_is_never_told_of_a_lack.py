@@ -10,7 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig import Mine, archived, require, run, text, until
+from rig import Mine, archived, confirmed, require, run, text, until
 from rig.archives import COMMAND, CONTROL, GATEWAY, uploaded
 from rig.surface import events, follow, mirror_once, mirror_words
 
@@ -25,7 +25,8 @@ def case(folder: Path) -> None:
     cursor = events(second)[1][-1]["cursor"]
     uploaded(mine, "missed")
     text("segments", "mend", mine.archives[0])
-    until(lambda: run(*mirror_words(mine, first), "--relieve") and "missed" not in archived(mine.archives[0]), "relief")
+    until(lambda: run(*mirror_words(mine, confirmed(first)), "--relieve")
+          and "missed" not in archived(mine.archives[0]), "relief")
 
     out, err = folder / "out", folder / "err"
     with out.open("wb") as lines, err.open("wb") as warnings:

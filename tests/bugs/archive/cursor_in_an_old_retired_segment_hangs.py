@@ -6,7 +6,7 @@
 from pathlib import Path
 
 import meshtime
-from rig import Mine, must, require, run
+from rig import Mine, confirmed, must, require, run
 from rig.old_release import released
 from rig.archives import COMMAND, CONTROL
 
@@ -20,6 +20,6 @@ def case(folder: Path) -> None:
     must(old, "collect", archive, *mine.devices)
     cursor = list(meshtime.events(archive))[5]["cursor"]
     must(old, "segments", "mend", archive)
-    must(COMMAND if CONTROL else old, "segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+    must(COMMAND if CONTROL else old, "segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
     before, now = (run("timeout", 8, each, "events", archive, "--after", cursor) for each in (old, COMMAND))
     require(now.returncode == 1, f"`events` exits {now.returncode} (124 is a hang), and 0.5's {before.returncode}")

@@ -4,7 +4,7 @@ still bring back the later one."""
 import shutil
 from pathlib import Path
 
-from rig import SOURCE, require, text
+from rig import SOURCE, confirmed, require, text
 from rig.archives import bad_sector, pages_of_rows, states
 
 
@@ -13,7 +13,7 @@ def case(folder: Path) -> None:
     archive, shelf = folder / "daemons/archive", folder / "shelf"
     for _ in range(2):
         text("segments", "mend", archive)
-        text("segments", "retire", archive, shelf, "--keep-days", 0)
+        text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     bad_sector(file := min(shelf.glob("0*")), pages_of_rows(file)[0])
     said = text("segments", "attach", archive, shelf, code=1)
     require(file.name in said and "1 others" in said and set(states(archive)) == {"here"},

@@ -6,7 +6,7 @@ Right: `events` gives each once. If it does not, it must at least say so.
 import shutil
 from pathlib import Path
 
-from rig import SOURCE, require, text
+from rig import SOURCE, confirmed, require, text
 from rig.archives import bad_sector, own_cache, pages_of_rows
 from rig.surface import events
 
@@ -16,7 +16,7 @@ def case(folder: Path) -> None:
     shutil.unpack_archive(SOURCE / "tests/released/version-0.5.tar.xz", folder)
     archive, shelf = folder / "all", folder / "shelf"
     text("collect", archive, folder / "daemons/archive")
-    text("segments", "retire", archive, shelf, "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     text("collect", archive, folder / "daemons/archive")
     text("segments", "attach", archive, shelf)
     segment, repeats = min(archive.glob("segments/0*.db")), 0

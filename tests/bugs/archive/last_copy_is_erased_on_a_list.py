@@ -9,7 +9,7 @@ from pathlib import Path
 
 from rig.archives import (CONTROL, GATEWAY, at_another_time, bad_sector, command, key_of_log, on_no_device,
                           own_cache, pages_of_rows, run_short_of_room, states, timeline, uploaded)
-from rig import Mine, require, until
+from rig import Mine, confirmed, require, until
 
 
 def case(folder: Path) -> None:
@@ -23,7 +23,7 @@ def case(folder: Path) -> None:
     mirror = ["mirror", surface, "--key", mine.collector, "--gateway", GATEWAY]
     until(lambda: command(*mirror).returncode == 0, "the mirror")
     at_another_time("-4d", "segments", "mend", kept)
-    at_another_time("-2d", "collect", surface, kept, "--keep-days", 1)
+    at_another_time("-2d", "collect", confirmed(surface), kept, "--keep-days", 1)
     assert states(kept) == ["retired"] and old <= timeline(surface)[1]
 
     [segment] = (surface / "segments").glob("*.db")

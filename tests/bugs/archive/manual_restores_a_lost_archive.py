@@ -9,7 +9,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from rig import BUILD, SOURCE, Mine, archived, eventually, require, run, text, until
+from rig import BUILD, SOURCE, Mine, archived, confirmed, eventually, require, run, text, until
 from rig.surface import mirror_words
 
 
@@ -31,7 +31,7 @@ def case(folder: Path) -> None:
         mine.stamp(2, day)
         until(lambda: day in archived(own), "the upload")  # noqa: B023
         text("segments", "mend", own)
-        until(lambda: run(*mirror_words(mine, archive), "--relieve").returncode == 0 and not archived(own),
+        until(lambda: run(*mirror_words(mine, confirmed(archive)), "--relieve").returncode == 0 and not archived(own),
               "the relief")
         follow(keep.partition("\n")[2])
     seals = {each.name for each in (archive / "seals").iterdir() if each.is_dir()}

@@ -6,7 +6,7 @@ Nothing is lost, so the later nightly runs must exit 0, and go on relieving it. 
 
 from pathlib import Path
 
-from rig import Mine, require, text, until
+from rig import Mine, confirmed, require, text, until
 from rig.archives import CONTROL, bad_sector, command, own_cache, pages_of_rows, states, timeline, uploaded
 
 
@@ -22,13 +22,13 @@ def case(folder: Path) -> None:
         [segment] = (kept / "segments").glob("*.db")
         bad_sector(segment, pages_of_rows(segment)[0])
         until(lambda: not segment.exists() and issued <= timeline(kept)[1], "the gateway to mend its archive")
-    text("collect", archive, kept, "--keep-days", 0)
+    text("collect", confirmed(archive), kept, "--keep-days", 0)
     assert issued <= timeline(archive)[1]
 
     for night in range(3):
         uploaded(mine, f"night {night}")
         text("segments", "mend", kept)
-        done = command("collect", archive, kept, "--keep-days", 0)
+        done = command("collect", confirmed(archive), kept, "--keep-days", 0)
     require(done.returncode == 0 and "here" not in states(kept),
             f"three nights later, the gateway's segments are {states(kept)}: exit {done.returncode}, "
             f"{done.stderr.strip()}")

@@ -6,7 +6,7 @@ Right: that mends it. With CONTROL=1 the disk could hold all days.
 
 from pathlib import Path
 
-from rig import Mine, archived, must, require, text
+from rig import Mine, archived, confirmed, must, require, text
 from rig.archives import CONTROL, bad_sector, command, pages_of_rows, uploaded
 
 DAYS = 12
@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     mirror = ("mirror", archive, "--key", mine.collector, "--roster", mine.roster, "--gateway", "127.0.2.1")
     for day in range(DAYS):
         if day > 0:
-            text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+            text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
         for each in range(400):
             mine.stamp(each % 4, f"day {day}, reading {each}")
         uploaded(mine, f"the end of day {day}")

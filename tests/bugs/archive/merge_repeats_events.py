@@ -8,7 +8,7 @@ With CONTROL=1 nothing is retired.
 import json
 from pathlib import Path
 
-from rig import Mine, require, text
+from rig import Mine, confirmed, require, text
 from rig.archives import CONTROL, command, own_cache, states, uploaded
 
 
@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
         uploaded(mine, f"night {night}", device=0)
         text("collect", archive, mine.archives[0])
         if night == 0 and not CONTROL:
-            text("segments", "retire", archive, shelf, "--keep-days", 0)
+            text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
         if night == 2 and not CONTROL:
             text("segments", "attach", archive, shelf)
     assert len(states(archive)) == 1

@@ -8,7 +8,7 @@ import os
 import shutil
 from pathlib import Path
 
-from rig import BUILD, fill, must, require, text
+from rig import BUILD, confirmed, fill, must, require, text
 from rig.archives import CONTROL, bad_sector, grow_to, own_cache, pages_of_rows, timeline, uploaded
 from rig.old_release import released
 from rig.surface import close_for_good, mirror_once, mirror_words, one_gateway
@@ -29,7 +29,7 @@ def case(folder: Path) -> None:
         must(first / "bin/meshtime", *mirror_words(mine, archive)[1:])
         must(first / "bin/meshtime", "segments", "mend", archive) if upgrades else close_for_good(archive)
         if label == "last week":
-            must(first / "bin/meshtime", "segments", "retire", archive, shelf, "--keep-days", 0)
+            must(first / "bin/meshtime", "segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     filler = fill(disk)
     os.truncate(filler, filler.stat().st_size - 2_000_000)
     if not CONTROL and not upgrades:

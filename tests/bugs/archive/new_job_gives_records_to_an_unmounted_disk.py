@@ -5,7 +5,7 @@ Right (docs/archive.md): they give nothing up. With CONTROL=1 they are just the 
 
 from pathlib import Path
 
-from rig import Mine, must, require, text
+from rig import Mine, confirmed, must, require, text
 from rig.archives import CONTROL, command, own_cache, uploaded
 from rig.disks import real_disk
 
@@ -17,8 +17,8 @@ def case(folder: Path) -> None:
     mine.settle()
     uploaded(mine, "gas")
     text("collect", local, mine.archives[0])
-    text("segments", "retire", local, point / "january", "--keep-days", 0)
-    text("collect", point / "all", mine.archives[0], *(["--keep-days", 0] if CONTROL else []))
+    text("segments", "retire", local, confirmed(point / "january"), "--keep-days", 0)
+    text("collect", confirmed(point / "all"), mine.archives[0], *(["--keep-days", 0] if CONTROL else []))
     text("collect", point / "all", mine.devices[2], "--key", mine.collector, *(["--free"] if CONTROL else []))
     must("umount", point)
     mine.stamp(2, "shot")

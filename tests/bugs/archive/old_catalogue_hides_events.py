@@ -8,7 +8,7 @@ import shutil
 import time
 from pathlib import Path
 
-from rig import Mine, must, require, text
+from rig import Mine, confirmed, must, require, text
 from rig.archives import CONTROL, command, grow_to, own_cache, states, timeline, uploaded
 
 
@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     uploaded(mine, "the last before the backup")
     text("segments", "mend", kept)
     quiet_until = time.monotonic() + 290  # The backup's last trail bears on up to 280 s after it.
-    text("collect", archive, kept, "--keep-days", 0)
+    text("collect", confirmed(archive), kept, "--keep-days", 0)
     must("cp", "-a", archive, backup)
     own_cache(auditor)
     assert first in timeline(archive, "--around", first, "--within-s", 1)[1]
@@ -37,7 +37,7 @@ def case(folder: Path) -> None:
     shutil.rmtree(archive)
     command("collect", archive, kept)
     text("collect", archive, backup, kept)
-    text("segments", "retire", archive, shelf, "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     text("segments", "attach", archive, shelf, *span)
     assert set(states(archive)[1:]) == {"retired"}, (span, text("segments", "list", archive))
     require(accident <= timeline(archive, *span)[1], "`attach` leaves out some of the accident")

@@ -6,7 +6,7 @@ Right: they refuse the first time. And `events` under sudo leaves its index to t
 import os
 from pathlib import Path
 
-from rig import Mine, must, require, text
+from rig import Mine, confirmed, must, require, text
 from rig.archives import command, own_cache, uploaded
 from rig.disks import real_disk
 
@@ -25,8 +25,8 @@ def case(folder: Path) -> None:
     require({each.stat().st_uid for each in local.glob("tries.db*")} == {1234}, "the index is root's")
     for is_mounted in (True, False, True):
         must("mount", "--bind", disk, point) if is_mounted else must("umount", point)
-        for job in (("segments", "retire", local, point / "shelf", "--keep-days", 0),
-                    ("collect", point / "all", mine.archives[0], "--keep-days", 0),
+        for job in (("segments", "retire", local, confirmed(point / "shelf"), "--keep-days", 0),
+                    ("collect", confirmed(point / "all"), mine.archives[0], "--keep-days", 0),
                     ("collect", point / "all", mine.devices[2], "--key", mine.collector, "--free")):
             done = command(*job)
             require(done.returncode == 0 if is_mounted else done.returncode and "not mounted" in done.stderr,

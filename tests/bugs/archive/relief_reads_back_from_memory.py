@@ -10,7 +10,7 @@ from pathlib import Path
 
 from rig.archives import (COMMAND, CONTROL, GATEWAY, bad_sector, command, key_of_log, on_no_device, own_cache,
                           pages_of_rows, run_short_of_room, states, timeline, uploaded)
-from rig import Mine, require, text, until
+from rig import Mine, confirmed, require, text, until
 
 
 def case(folder: Path) -> None:
@@ -19,7 +19,7 @@ def case(folder: Path) -> None:
     kept = mine.archives[0]
     mine.settings[0]["gateway"] |= {"listen": GATEWAY, "keep_days": 0, "collector_key": str(mine.collector / "key")}
     mine.settle()
-    words = ["mirror", surface, "--key", mine.collector, "--gateway", GATEWAY]
+    words = ["mirror", confirmed(surface), "--key", mine.collector, "--gateway", GATEWAY]
     mirror = subprocess.Popen([*map(str, (COMMAND, *words, "--follow", "--relieve"))], stdout=subprocess.DEVNULL)
     old = {mine.stamp(2, f"old {each}")[0].id for each in range(100)}
     uploaded(mine, "the last old one")

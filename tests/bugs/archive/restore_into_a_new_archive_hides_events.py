@@ -8,7 +8,7 @@ import json
 import shutil
 from pathlib import Path
 
-from rig import Mine, must, require, text, until
+from rig import Mine, confirmed, must, require, text, until
 from rig.archives import CONTROL, GATEWAY, command, own_cache, timeline, uploaded, verdict
 
 
@@ -17,7 +17,7 @@ def case(folder: Path) -> None:
     mine, archive, backup = Mine(folder, 4, gateways=[0]), folder / "all", folder / "backup"
     mine.settings[0]["gateway"] |= {"listen": GATEWAY, "keep_days": 0}
     mine.settle()
-    mirror = ["mirror", archive, "--key", mine.collector, "--gateway", GATEWAY, "--relieve"]
+    mirror = ["mirror", confirmed(archive), "--key", mine.collector, "--gateway", GATEWAY, "--relieve"]
     for each in range(200):
         mine.stamp(2, f"old {each}")
     uploaded(mine, "the last old one")

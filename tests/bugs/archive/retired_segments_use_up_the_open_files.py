@@ -6,7 +6,7 @@ The limit here is small, in place of years.
 import shutil
 from pathlib import Path
 
-from rig import SOURCE, require, run, text
+from rig import SOURCE, confirmed, require, run, text
 from rig.archives import COMMAND, states
 
 
@@ -14,8 +14,9 @@ def case(folder: Path) -> None:
     shutil.unpack_archive(SOURCE / "tests/released/version-0.5.tar.xz", folder)
     archive = folder / "daemons/archive"
     for _ in range(70):
-        text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+        text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
         text("segments", "mend", archive)
     assert states(archive).count("retired") == 70
-    done = run("prlimit", "--nofile=64:64", COMMAND, "segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+    done = run("prlimit", "--nofile=64:64", COMMAND, "segments", "retire", archive, confirmed(folder / "shelf"),
+               "--keep-days", 0)
     require(done.returncode == 0, done.stderr)

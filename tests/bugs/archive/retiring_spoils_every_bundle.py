@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig import Mine, ask, require, text, until
+from rig import Mine, ask, confirmed, require, text, until
 from rig.archives import CONTROL, command, own_cache, timeline, uploaded
 
 
@@ -23,9 +23,9 @@ def case(folder: Path) -> None:
         mine.stamp(2, f"old {each}")
     until(lambda: time.sleep(2) or ask("collect", folder / "scratch", kept)["new_checkpoints"], "a checkpoint")
     text("segments", "mend", kept)
-    text("collect", archive, kept, "--keep-days", 0)
+    text("collect", confirmed(archive), kept, "--keep-days", 0)
     text("seal", archive)
-    text("segments", "retire", archive, shelf, "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
 
     time.sleep(280)  # The retired segment has trails too, which bear on the minutes around them.
     [blast] = mine.stamp(1, "blast")

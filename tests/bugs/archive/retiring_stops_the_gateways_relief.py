@@ -6,7 +6,7 @@ With CONTROL=1 the surface archive retires nothing.
 
 from pathlib import Path
 
-from rig import Mine, require, run, text
+from rig import Mine, confirmed, require, run, text
 from rig.archives import COMMAND, CONTROL, at_another_time, grow_to, own_cache, states, uploaded
 
 
@@ -14,13 +14,13 @@ def case(folder: Path) -> None:
     own_cache(folder)
     mine = Mine(folder, 6, gateways=[0], disks_mb=dict.fromkeys(range(6), 600))
     kept, archive = mine.archives[0], folder / "all"
-    nightly = ["collect", archive, kept, "--keep-days", 30]
+    nightly = ["collect", confirmed(archive), kept, "--keep-days", 30]
     mine.settle()
     grow_to(mine, 100_000)
     uploaded(mine, "the last")
     text(*nightly)
     if not CONTROL:
-        at_another_time("+8d", "segments", "retire", archive, folder / "shelf", "--keep-days", 7)
+        at_another_time("+8d", "segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 7)
     for day in (31, 32, 90):
         uploaded(mine, f"day {day}")
         done = run("env", "NO_FAKE_STAT=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-f", f"+{day}d", COMMAND,

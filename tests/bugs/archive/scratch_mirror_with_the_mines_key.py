@@ -8,7 +8,7 @@ import shutil
 import time
 from pathlib import Path
 
-from rig import Mine, archived, eventually, require, run, text, until
+from rig import Mine, archived, confirmed, eventually, require, run, text, until
 from rig.archives import CONTROL, GATEWAY, uploaded
 from rig.surface import mirror_once, mirror_words
 
@@ -22,11 +22,11 @@ def case(folder: Path) -> None:
     text("segments", "mend", mine.archives[0])
     until((mine.archives[0] / "segments/keep-days").exists, "the setting")
     time.sleep(2)
-    assert run(*mirror_words(mine, folder / "scratch"), *["--relieve"] * (not CONTROL)).returncode == 0
+    assert run(*mirror_words(mine, confirmed(folder / "scratch")), *["--relieve"] * (not CONTROL)).returncode == 0
     shutil.rmtree(folder / "scratch")
     time.sleep(10)
     code, said = mirror_once(mine, archive)
     require("reading" in archived(archive), f"the mine's mirror has not got the stamp, and exits {code}: {said}")
-    eventually(60, lambda: run(*mirror_words(mine, archive), "--relieve")
+    eventually(60, lambda: run(*mirror_words(mine, confirmed(archive)), "--relieve")
                and "reading" not in archived(mine.archives[0]),
                "the scratch mirror keeps the mine's from relieving the gateway")

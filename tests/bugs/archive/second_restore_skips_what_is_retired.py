@@ -7,7 +7,7 @@ import os
 import shutil
 from pathlib import Path
 
-from rig import SOURCE, require, text
+from rig import SOURCE, confirmed, require, text
 from rig.archives import bad_sector, own_cache, pages_of_rows, timeline
 
 
@@ -20,7 +20,7 @@ def case(folder: Path) -> None:
         text("collect", backup, archive)
         text("collect", archive, backup)
         text("segments", "mend", archive)
-        text("segments", "retire", archive, shelf, "--keep-days", 0)
+        text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
         for file in shelf.glob("0*.db"):
             if fault == "rot":
                 bad_sector(file, pages_of_rows(file)[0])

@@ -8,7 +8,7 @@ import shutil
 import time
 from pathlib import Path
 
-from rig import Mine, archived, require, run, text, until
+from rig import Mine, archived, confirmed, require, run, text, until
 from rig.archives import COMMAND, CONTROL, GATEWAY, uploaded
 from rig.old_release import released
 from rig.surface import mirror_once, mirror_words
@@ -25,7 +25,7 @@ def case(folder: Path) -> None:
     text("segments", "mend", mine.archives[0])
     until((mine.archives[0] / "segments/keep-days").exists, "the setting")
     time.sleep(2)
-    assert run(*mirror_words(mine, folder / "scratch"), "--relieve").returncode == 0
+    assert run(*mirror_words(mine, confirmed(folder / "scratch")), "--relieve").returncode == 0
     shutil.rmtree(folder / "scratch")
     time.sleep(10)
     code, said = mirror_once(mine, archive)

@@ -6,7 +6,7 @@ With CONTROL=1 the gateway was never relieved.
 
 from pathlib import Path
 
-from rig import Mine, archived, require, run, text, until
+from rig import Mine, archived, confirmed, require, run, text, until
 from rig.archives import CONTROL, GATEWAY, command, uploaded, verdict
 from rig.surface import events, mirror_once, mirror_words
 
@@ -18,7 +18,7 @@ def case(folder: Path) -> None:
     mine.settle()
     uploaded(mine, "january")
     text("segments", "mend", kept)
-    until(lambda: run(*mirror_words(mine, first), *["--relieve"] * (not CONTROL)).returncode == 0
+    until(lambda: run(*mirror_words(mine, confirmed(first)), *["--relieve"] * (not CONTROL)).returncode == 0
           and (CONTROL or "january" not in archived(kept)), "the first archive")
     text("collect", january := folder / "backup", first)
     uploaded(mine, "february")
@@ -30,7 +30,8 @@ def case(folder: Path) -> None:
     if CONTROL:
         return
     text("segments", "mend", kept)
-    until(lambda: run(*mirror_words(mine, first), "--relieve") and "february" not in archived(kept), "the relief")
+    until(lambda: run(*mirror_words(mine, confirmed(first)), "--relieve") and "february" not in archived(kept),
+          "the relief")
     uploaded(mine, "march")
     mirror_once(mine, third := folder / "2027-03")
     for source in (third, january):

@@ -6,7 +6,7 @@ The mirror must then take them, or go on saying that it lacks them. With CONTROL
 
 from pathlib import Path
 
-from rig import require, text, until
+from rig import confirmed, require, text, until
 from rig.surface import CONTROL, close_for_good, events, ids_in, mirror_once, one_gateway
 
 
@@ -17,7 +17,7 @@ def case(folder: Path) -> None:
     issued = {mine.stamp(2, f"gas {turn}")[0].id for turn in range(50)}
     until(lambda: issued == ids_in(own), "the uploads")
     close_for_good(own)
-    text("segments", "retire", own, shelf, "--keep-days", 0)
+    text("segments", "retire", own, confirmed(shelf), "--keep-days", 0)
     issued.add(later := mine.stamp(2, "later")[0].id)
     until(lambda: later in ids_in(own), "the later upload")
     if not CONTROL:

@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig import Mine, archived, require, run, text, until
+from rig import Mine, archived, confirmed, require, run, text, until
 from rig.archives import CONTROL, GATEWAY
 from rig.hosts import COMMAND, events
 from rig.surface import mirror_once, mirror_words
@@ -34,7 +34,8 @@ def case(folder: Path) -> None:
     mine.wipe(ISSUER)
     mine.heal()
     text("segments", "mend", kept)
-    until(lambda: run(*mirror_words(mine, archive), "--relieve") and "shot" not in archived(kept), "the relief")
+    until(lambda: run(*mirror_words(mine, confirmed(archive)), "--relieve") and "shot" not in archived(kept),
+          "the relief")
     archive.rename(folder / "finished")
     mirror_once(mine, archive)
     if not CONTROL:

@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 import meshtime
-from rig import BUILD, Mine, archived, eventually, run, text, until
+from rig import BUILD, Mine, archived, confirmed, eventually, run, text, until
 
 CONSUMER = "import meshtime, sys; list(meshtime.events(sys.argv[1], sys.argv[2], follow=True))"
 
@@ -24,7 +24,7 @@ def case(folder: Path) -> None:
         until(lambda: label in archived(archive), "the archive")
     cursor = list(meshtime.events(archive))[0]["cursor"]
     text("segments", "mend", archive)
-    text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
     until(lambda: "left out" in run(BUILD / "bin/meshtime", "events", archive, "--after", cursor).stderr,
           "the command's warning")
 

@@ -8,7 +8,7 @@ import os
 from pathlib import Path
 
 import meshtime
-from rig import Mine, archived, must, require, text, until
+from rig import Mine, archived, confirmed, must, require, text, until
 
 
 def case(folder: Path) -> None:
@@ -25,7 +25,7 @@ def case(folder: Path) -> None:
     mine.stamp(2, "reading")
     until(lambda: "reading" in archived(archive), "the reading")
     had = list(meshtime.events(view))
-    text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
 
     mine.stop(3)
     mine.wipe(3)

@@ -6,7 +6,7 @@ The gateways must keep them, as the mirror does not hold them. With CONTROL=1 th
 import time
 from pathlib import Path
 
-from rig import Mine, require, run, until
+from rig import Mine, confirmed, require, run, until
 from rig.histories import OURS, THEIRS, part
 from rig.surface import COMMAND, CONTROL, close_for_good, ids_in, mirror_once, mirror_words
 
@@ -27,7 +27,7 @@ def case(folder: Path) -> None:
     until(lambda: sum(len(apart & ids_in(each)) for each in mine.archives.values()) >= 40, "two archives of each")
     for own in theirs:
         close_for_good(own)
-    run(*mirror_words(mine, archive), "--relieve")
+    run(*mirror_words(mine, confirmed(archive)), "--relieve")
     time.sleep(10)
     if not CONTROL:
         mine.heal()

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import meshtime
-from rig import Mine, require, text, until
+from rig import Mine, confirmed, require, text, until
 
 
 def case(folder: Path) -> None:
@@ -13,7 +13,7 @@ def case(folder: Path) -> None:
     stamp = device.stamp(event)
 
     def is_freed() -> bool:
-        text("collect", folder / "archive", mine.devices[2], "--key", mine.collector / "key", "--free",
+        text("collect", confirmed(folder / "archive"), mine.devices[2], "--key", mine.collector / "key", "--free",
              "--roster", mine.roster)
         return not isinstance(device.stamp_all([event])[0], meshtime.Stamp)
 

@@ -4,7 +4,7 @@ import json
 import os
 from pathlib import Path
 
-from rig import BUILD, Mine, ask, require, run, text, until
+from rig import BUILD, Mine, ask, confirmed, require, run, text, until
 
 
 def case(folder: Path) -> None:
@@ -19,7 +19,8 @@ def case(folder: Path) -> None:
     south = ask(*stamp, "south", "--label", "south", "--out", "records/south.record")["id"]
 
     def is_freed() -> bool:
-        text("collect", "archive", mine.devices[2], "--key", mine.collector, "--free", "--roster", mine.roster)
+        text("collect", confirmed(Path("archive")), mine.devices[2], "--key", mine.collector, "--free", "--roster",
+             mine.roster)
         return run(BUILD / "bin/meshtime", *stamp, "south", "--label", "south", "--out", "again").returncode != 0
 
     until(is_freed, "the record to be freed")

@@ -3,7 +3,7 @@
 import signal
 from pathlib import Path
 
-from rig import Mine, archived, ask, eventually, require, status, text, until
+from rig import Mine, archived, ask, confirmed, eventually, require, status, text, until
 
 
 def case(folder: Path) -> None:
@@ -13,8 +13,8 @@ def case(folder: Path) -> None:
     mine.stamp(2, "old")
     until(lambda: "old" in archived(kept) and status(mine.devices[2])["backlog"] == 0, "the upload")
     text("segments", "mend", kept)
-    assert ask("collect", surface, kept, "--keep-days", 1)["retired_segments"] == 0
-    assert ask("collect", surface, kept, "--keep-days", 0)["retired_segments"] == 1
+    assert ask("collect", confirmed(surface), kept, "--keep-days", 1)["retired_segments"] == 0
+    assert ask("collect", confirmed(surface), kept, "--keep-days", 0)["retired_segments"] == 1
     assert "no gateway's" in text("collect", kept, surface, "--keep-days", 0, code=2)
     assert "lies outside" in text("collect", kept / "inner", kept, "--keep-days", 0, code=2)
     mine.stop(0, 2, how=signal.SIGTERM)

@@ -8,7 +8,7 @@ from typing import Any
 
 import meshtime
 from _drawn_history import Happening, History
-from rig import require, rows, text
+from rig import confirmed, require, rows, text
 from rig.hosts import command, events, say
 from rig.inquiry import second_verifier, timeline
 
@@ -125,7 +125,7 @@ class Inquiry:
 
     def check_retiring(self) -> None:
         whole, shelf = timeline(self.archive)[0], self.folder / "shelf"
-        text("segments", "retire", self.archive, shelf, "--keep-days", 0)
+        text("segments", "retire", self.archive, confirmed(shelf), "--keep-days", 0)
         left, done = timeline(self.archive)
         self.hold("retiring is said", left == whole or done.returncode == 1 and "retired" in done.stderr, done.stderr)
         text("segments", "attach", self.archive, shelf)

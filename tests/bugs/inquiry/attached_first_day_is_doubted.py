@@ -7,7 +7,7 @@ Right: its stamps are in no doubt. With CONTROL=1 the sensor is not restarted.
 import time
 from pathlib import Path
 
-from rig import BUILD, require, text
+from rig import BUILD, confirmed, require, text
 from rig.archives import CONTROL, GATEWAY, command, uploaded
 from rig.inquiry import timeline
 from rig.old_release import released, use
@@ -29,7 +29,7 @@ def case(folder: Path) -> None:
         uploaded(mine, f"the end of day {day}")
         text("mirror", archive, "--key", mine.collector, "--roster", mine.roster, "--gateway", GATEWAY)
         text("segments", "mend", archive)
-        text("segments", "retire", archive, folder / f"shelf{day}", "--keep-days", 0)
+        text("segments", "retire", archive, confirmed(folder / f"shelf{day}"), "--keep-days", 0)
     mine.stop()
     use(BUILD)
     text("segments", "attach", archive, folder / "shelf0")

@@ -9,7 +9,7 @@ import json
 from pathlib import Path
 
 from _late_retry import play
-from rig import require, text
+from rig import confirmed, require, text
 from rig.archives import bad_sector, verdict
 from rig.inquiry import CONTROL, meshtime_run
 
@@ -17,7 +17,7 @@ from rig.inquiry import CONTROL, meshtime_run
 def case(folder: Path) -> None:
     def retire(archive: Path) -> None:
         text("segments", "mend", archive)
-        text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+        text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
 
     _, archive, retry, alarm = play(folder, retire)
     if not CONTROL:

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from _late_retry import HOLDERS, play
-from rig import require, text
+from rig import confirmed, require, text
 from rig.archives import at_another_time, states, verdict
 from rig.inquiry import CONTROL, meshtime_run, second_verifier
 
@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     at_another_time("+1d", "collect", archive, *mine.devices)
     if not CONTROL:
         text("seal", archive)
-    text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
     assert states(archive).count("retired") == 1
     text("seal", archive)
     assert meshtime_run("audit", archive).returncode == 0

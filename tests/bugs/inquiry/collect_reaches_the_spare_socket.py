@@ -5,7 +5,7 @@ import itertools
 import signal
 from pathlib import Path
 
-from rig import BUILD, Mine, archived, must, require, run
+from rig import BUILD, Mine, archived, confirmed, must, require, run
 
 
 def case(folder: Path) -> None:
@@ -20,5 +20,5 @@ def case(folder: Path) -> None:
             (device / f"litter{number}").touch()
     mine.start(0)
     assert not (device / "socket").exists()
-    done = run(BUILD / "bin/meshtime", "collect", archive, device, "--key", mine.collector, "--free")
+    done = run(BUILD / "bin/meshtime", "collect", confirmed(archive), device, "--key", mine.collector, "--free")
     require("event" in archived(archive), f"the stamp is not collected: {done.stderr}")

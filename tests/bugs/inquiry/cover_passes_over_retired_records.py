@@ -6,7 +6,7 @@ With CONTROL=1, the segments are attached first.
 
 from pathlib import Path
 
-from rig import Mine, require, text
+from rig import Mine, confirmed, require, text
 from rig.archives import CONTROL, command
 
 
@@ -18,7 +18,7 @@ def case(folder: Path) -> None:
     mine.stamp(5, "old")
     mine.stop()
     text("collect", archive, mine.devices[4], mine.devices[5])
-    text("segments", "retire", archive, shelf, "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     if CONTROL:
         text("segments", "attach", archive, shelf)
     covering = ("--mine", mine.authority, "--archive", archive, "--all")

@@ -7,7 +7,7 @@ CONTROL=1 retires nothing.
 import time
 from pathlib import Path
 
-from rig import Mine, require, text
+from rig import Mine, confirmed, require, text
 from rig.inquiry import CONTROL, meshtime_run
 
 
@@ -21,7 +21,7 @@ def case(folder: Path) -> None:
         text("collect", archive, mine.devices[number], "--key", mine.collector)
         time.sleep(2)
         if number == 1 and not CONTROL:
-            print(text("segments", "retire", archive, folder / "shelf", "--keep-days", 0))
+            print(text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0))
     found = meshtime_run("find", archive, plan)
     said = found.stdout + found.stderr
     print(said)

@@ -9,7 +9,7 @@ import json
 from pathlib import Path
 
 from _late_retry import HOLDERS, ISSUER, play
-from rig import BUILD, must, require, run
+from rig import BUILD, confirmed, must, require, run
 from rig.inquiry import CONTROL, meshtime_run
 from rig.old_release import released
 
@@ -21,7 +21,7 @@ def case(folder: Path, in_the_next: bool = False) -> None:
         must("rm", "-r", archive)
         run(program, "collect", archive, *(folder / f"device{each}" for each in (*HOLDERS, ISSUER)))
         must(program, "segments", "mend", archive)
-        must(program, "segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+        must(program, "segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
 
     _, archive, retry, alarm = play(folder, retire)
     if in_the_next:

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import Mine, archived, ask, eventually, require, status, until
+from rig import Mine, archived, ask, confirmed, eventually, require, status, until
 
 
 def case(folder: Path) -> None:
@@ -13,7 +13,7 @@ def case(folder: Path) -> None:
     mine.cut([0], range(1, 6))
     mine.stamp(3, "waiting")
     mine.stamp(4, "orphan")
-    said = ask("collect", folder / "laptop", *mine.devices[1:], "--key", mine.collector, "--free")
+    said = ask("collect", confirmed(folder / "laptop"), *mine.devices[1:], "--key", mine.collector, "--free")
     mine.stop(4)
     mine.heal()
     eventually(240, lambda: {"waiting", "orphan"} <= set(archived(mine.archives[0])), "freed stamps reach no gateway")

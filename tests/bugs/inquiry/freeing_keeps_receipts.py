@@ -7,7 +7,7 @@ import threading
 from pathlib import Path
 
 import meshtime
-from rig import Mine, ask, require, text
+from rig import Mine, ask, confirmed, require, text
 
 VISITS = 15
 
@@ -27,7 +27,7 @@ def case(folder: Path) -> None:
         sensor.start()
     for _ in range(VISITS):
         done.wait(1.2)
-        text("collect", archive, mine.devices[2], "--key", mine.collector, "--free")
+        text("collect", confirmed(archive), mine.devices[2], "--key", mine.collector, "--free")
     done.set()
     for sensor in sensors:
         sensor.join()

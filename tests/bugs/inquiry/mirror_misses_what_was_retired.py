@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from rig import BUILD, Mine, archived, require, run, text, until
+from rig import BUILD, Mine, archived, confirmed, require, run, text, until
 
 
 def case(folder: Path) -> None:
@@ -26,7 +26,7 @@ def case(folder: Path) -> None:
     upload(3, "missed")
     for archive in mine.archives.values():
         text("segments", "mend", archive)
-    text("collect", folder / "kept", *mine.archives.values(), "--keep-days", 0)
+    text("collect", confirmed(folder / "kept"), *mine.archives.values(), "--keep-days", 0)
     upload(2, "after")
     for _ in range(2):
         passed = content()

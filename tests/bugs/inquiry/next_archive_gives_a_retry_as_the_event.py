@@ -11,7 +11,7 @@ import os
 import time
 from pathlib import Path
 
-from rig import Mine, archived, require, run, text, until
+from rig import Mine, archived, confirmed, require, run, text, until
 from rig.archives import CONTROL, GATEWAY, command, own_cache
 from rig.surface import events, mirror_once, mirror_words
 
@@ -34,7 +34,8 @@ def case(folder: Path) -> None:
     mine.wipe(ISSUER)
     mine.heal()
     text("segments", "mend", kept)
-    until(lambda: run(*mirror_words(mine, archive), "--relieve") and "shot" not in archived(kept), "the relief")
+    until(lambda: run(*mirror_words(mine, confirmed(archive)), "--relieve") and "shot" not in archived(kept),
+          "the relief")
     if not CONTROL:
         archive.rename(folder / "finished")
     mirror_once(mine, archive)

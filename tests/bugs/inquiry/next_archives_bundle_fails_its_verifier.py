@@ -5,7 +5,7 @@ Right: both verifiers pass it, as incomplete. With CONTROL=1 the first archive g
 
 from pathlib import Path
 
-from rig import Mine, archived, require, run, text, until
+from rig import Mine, archived, confirmed, require, run, text, until
 from rig.archives import CONTROL, GATEWAY, uploaded
 from rig.inquiry import second_verifier
 from rig.surface import mirror_once, mirror_words
@@ -17,7 +17,7 @@ def case(folder: Path) -> None:
     mine.settle()
     uploaded(mine, "old")
     text("segments", "mend", mine.archives[0])
-    until(lambda: run(*mirror_words(mine, archive), "--relieve") and "old" not in archived(mine.archives[0]),
+    until(lambda: run(*mirror_words(mine, confirmed(archive)), "--relieve") and "old" not in archived(mine.archives[0]),
           "the relief")
     if not CONTROL:
         archive.rename(folder / "finished")

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from _tunnel import collected
-from rig import BUILD, require, run, text
+from rig import BUILD, confirmed, require, run, text
 
 
 def case(folder: Path) -> None:
@@ -12,7 +12,7 @@ def case(folder: Path) -> None:
     assert any(archive.glob("notes/*/*.note"))
     text("seal", archive)
     before = text("timeline", archive)
-    text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
     for command in ("audit", "timeline"):
         done = run(BUILD / "bin/meshtime", command, archive)
         require("retired" in (said := done.stdout + done.stderr) and "damaged" not in said, f"{command} says: {said}")

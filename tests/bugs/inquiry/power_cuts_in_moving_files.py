@@ -53,6 +53,10 @@ def case(folder: Path) -> None:
     shelf.parent.mkdir()
     for disk in ("main", "shelf"):
         must("mkfs.ext4", "-qd", folder / disk, folder / f"{disk}.start", "32M")
+    with mounted(folder, "start", "live"):
+        must(COMMAND, "segments", "confirm", shelf)
+    for image in folder.glob("*.last"):
+        image.rename(image.with_suffix(".start"))
     whole = run(COMMAND, "timeline", archive).stdout
     assert whole.count("\n") > 100
 

@@ -9,7 +9,7 @@ import shutil
 from pathlib import Path
 
 from _flagged_sensor import SENSOR, false_stamp
-from rig import require, text
+from rig import confirmed, require, text
 from rig.archives import bad_sector, pages_of_rows, verdict
 from rig.hosts import CONTROL, command
 from rig.surface import close_for_good
@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     text("seal", archive)
     text("collect", backup, archive)
     if not CONTROL:
-        text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+        text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
     text("collect", archive, mine.devices[SENSOR])
     close_for_good(archive)
     text("seal", archive)

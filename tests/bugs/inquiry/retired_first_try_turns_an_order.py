@@ -9,7 +9,7 @@ import json
 from pathlib import Path
 
 from _late_retry import play
-from rig import require, text
+from rig import confirmed, require, text
 from rig.inquiry import CONTROL, meshtime_run, timeline
 
 
@@ -17,7 +17,7 @@ def case(folder: Path) -> None:
     def retire(archive: Path) -> None:
         text("segments", "mend", archive)
         if not CONTROL:
-            text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+            text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
 
     _, archive, retry, alarm = play(folder, retire)
     done = meshtime_run("--json", "compare", retry.id, alarm.id, "--archive", archive)

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from _tunnel import collected
-from rig import BUILD, require, run, text
+from rig import BUILD, confirmed, require, run, text
 from segments import drop
 
 
@@ -14,7 +14,7 @@ def case(folder: Path) -> None:
     text("segments", "mend", archive)
     text("seal", archive)
     before = text("timeline", archive)
-    text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+    text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
     text("seal", archive)
     done = run(BUILD / "bin/meshtime", "audit", archive)
     require(done.returncode == 0 and "INCOMPLETE" in done.stdout, f"the audit says: {done.stdout}")

@@ -6,7 +6,7 @@ The gateway must give nothing up to that one, and the true archive must get ever
 import subprocess
 from pathlib import Path
 
-from rig import Mine, archived, eventually, must, require, run, text, until
+from rig import Mine, archived, confirmed, eventually, must, require, run, text, until
 from rig.disks import real_disk
 from rig.surface import mirror_words
 
@@ -19,7 +19,7 @@ def case(folder: Path) -> None:
     disk.mkdir()
     real_disk(folder / "away")
     must("mount", "--bind", folder / "away", disk)
-    words = [*mirror_words(mine, archive), "--relieve"]
+    words = [*mirror_words(mine, confirmed(archive)), "--relieve"]
     until(lambda: run(*words).returncode == 0, "the mirror")
     must("umount", disk)
 

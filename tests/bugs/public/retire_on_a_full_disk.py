@@ -6,7 +6,7 @@ That is the manual's way to free space, so it must free some. With CONTROL=1 the
 import os
 from pathlib import Path
 
-from rig import BUILD, Mine, archived, ask, fill, must, require, run, status, text, until
+from rig import BUILD, Mine, archived, ask, confirmed, fill, must, require, run, status, text, until
 
 COMMAND = BUILD / "bin/meshtime"
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -42,7 +42,8 @@ def case(folder: Path) -> None:
         text("segments", "mend", archive)
     if not CONTROL:
         fill(disk)
-    tries = [run(COMMAND, "segments", "retire", archive, folder / "shelf", "--keep-days", 0) for _ in range(2)]
+    tries = [run(COMMAND, "segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
+             for _ in range(2)]
     states = [each["state"] for each in ask("segments", "list", archive)["segments"]]
     require("retired" in states,
             f"a full disk cannot be freed: exit {tries[-1].returncode}, {tries[-1].stderr.strip()}")

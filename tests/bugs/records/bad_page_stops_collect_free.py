@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import BUILD, require, run, status, until
+from rig import BUILD, confirmed, require, run, status, until
 from rig.sites import CONTROL, Site
 
 SENSOR = 3
@@ -34,7 +34,8 @@ def case(folder: Path) -> None:
     mine.start(SENSOR)
     for _ in range(3):
         time.sleep(20)
-        freed = run(BUILD / "bin/meshtime", "collect", folder / "laptop", disk, "--key", mine.collector, "--free")
+        freed = run(BUILD / "bin/meshtime", "collect", confirmed(folder / "laptop"), disk, "--key", mine.collector,
+                    "--free")
     time.sleep(5)
     outcomes = [stamp() for _ in range(20)]
     require(isinstance(outcomes[-1], meshtime.Stamp),

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import Mine, archived, fill, require, status, text, until
+from rig import Mine, archived, confirmed, fill, require, status, text, until
 
 PAGE = 4096
 
@@ -36,7 +36,7 @@ def case(folder: Path) -> None:
     mine.cut([0], [1, 2])
     mine.stop(0, how=signal.SIGTERM)
     mine.heal()
-    text("collect", folder / "laptop", *mine.devices[1:], "--key", mine.collector, "--free")
+    text("collect", confirmed(folder / "laptop"), *mine.devices[1:], "--key", mine.collector, "--free")
     store = mine.devices[0] / "store.db"
     content, boot = store.read_bytes(), bytes.fromhex(first[0].id.split("-")[1])
     pages = {at: content[at:at + PAGE] for at in range(0, len(content), PAGE)}

@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 
 from _tries import require_one_event_each, try_again
-from rig import Mine, text, until
+from rig import Mine, confirmed, text, until
 
 
 def case(folder: Path) -> None:
@@ -13,7 +13,7 @@ def case(folder: Path) -> None:
     mine.start()
 
     def free() -> None:
-        text("collect", folder / "archive", mine.devices[0], "--key", mine.collector, "--free")
+        text("collect", confirmed(folder / "archive"), mine.devices[0], "--key", mine.collector, "--free")
         time.sleep(3)
 
     until(lambda: mine.stamp(0, "warm-up")[0].copies == 3, "two holders")

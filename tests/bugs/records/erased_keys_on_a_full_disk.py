@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 import meshtime
-from rig import BUILD, Mine, eventually, require, run
+from rig import BUILD, Mine, confirmed, eventually, require, run
 
 KEPT = 4096
 STAMPS = 16_000
@@ -22,7 +22,8 @@ def case(folder: Path) -> None:
         for event, outcome in zip(batch, mine.client(0).stamp_all(batch)):
             if isinstance(outcome, meshtime.Stamp | meshtime.Archived):
                 ids[event] = STAMP_ID.findall(str(outcome))[0]
-        freed = run(BUILD / "bin/meshtime", "collect", folder / "archive", mine.devices[0], "--key", mine.collector,
+        freed = run(BUILD / "bin/meshtime", "collect", confirmed(folder / "archive"), mine.devices[0], "--key",
+                    mine.collector,
                     "--free")
         return freed.returncode == 0 and all(event in ids for event in batch)
 

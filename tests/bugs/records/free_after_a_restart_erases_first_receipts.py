@@ -5,7 +5,7 @@ import io
 import time
 from pathlib import Path
 
-from rig import Mine, require, text, until
+from rig import Mine, confirmed, require, text, until
 
 PROMPT_NS = 5_000_000_000
 
@@ -20,7 +20,7 @@ def case(folder: Path) -> None:
     time.sleep(10)
     mine.start(0)
     time.sleep(20)
-    text("collect", archive, mine.devices[0], "--key", mine.collector, "--free")
+    text("collect", confirmed(archive), mine.devices[0], "--key", mine.collector, "--free")
     time.sleep(10)
     text("collect", archive, *mine.devices, "--key", mine.collector)
     rows = {row["id"]: row for row in csv.DictReader(io.StringIO(text("timeline", archive)))}

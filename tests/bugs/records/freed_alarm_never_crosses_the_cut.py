@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import Mine, require, text, until, within
+from rig import Mine, confirmed, require, text, until, within
 from rig.fleet import CONTROL, cut_off, raise_alarm, say, shows
 
 SIZE, SENSOR, PORTAL, DEEP = 12, 6, 0, [10, 11]
@@ -33,7 +33,8 @@ def case(folder: Path) -> None:
     assert alarm.copies == 3 and alarm.urgent
     until(lambda: all(shows(mine, gateway, alarm.id) for gateway in DEEP), "the alarm at the deep gateways")
     time.sleep(10)
-    text("collect", folder / "laptop", mine.devices[SENSOR], "--key", mine.collector, *([] if CONTROL else ["--free"]))
+    text("collect", confirmed(folder / "laptop"), mine.devices[SENSOR], "--key", mine.collector,
+         *([] if CONTROL else ["--free"]))
     time.sleep(10)
     mine.heal()
     say("the radio heals")

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import require, status, text
+from rig import confirmed, require, status, text
 from rig.sites import CONTROL, Site
 
 
@@ -19,7 +19,8 @@ def case(folder: Path) -> None:
         pass
     assert any("collect --free" in warning for warning in status(mine.devices[1])["warnings"])
     full = mine.records(1)["copy_bytes"]
-    text("collect", folder / "laptop", *mine.devices[0 if CONTROL else 1:], "--key", mine.collector, "--free")
+    text("collect", confirmed(folder / "laptop"), *mine.devices[0 if CONTROL else 1:], "--key", mine.collector,
+         "--free")
     time.sleep(60)
     again = mine.records(1)["copy_bytes"]
     copies = [sensor.stamp_all([meshtime.Event.of(os.urandom(200), carry=True) for _ in range(30)])[-1].copies

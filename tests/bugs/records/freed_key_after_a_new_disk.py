@@ -4,7 +4,7 @@ from pathlib import Path
 
 import meshtime
 from _tries import require_one_event_each, try_again
-from rig import Mine, require, text, until
+from rig import Mine, confirmed, require, text, until
 
 
 def holds(mine: Mine, number: int, stamp: meshtime.Stamp) -> bool:
@@ -21,7 +21,7 @@ def case(folder: Path) -> None:
     labels = [f"roof fall {number}" for number in range(200)]
     stamps = mine.stamp(0, *labels, keyed=True)
     assert all(stamp.copies == 3 for stamp in stamps)
-    text("collect", folder / "archive", mine.devices[0], "--key", mine.collector, "--free")
+    text("collect", confirmed(folder / "archive"), mine.devices[0], "--key", mine.collector, "--free")
     until(lambda: not any(holds(mine, number, stamps[-1]) for number in range(4)), "the copies to be freed")
     mine.stop(0)
     mine.wipe(0)

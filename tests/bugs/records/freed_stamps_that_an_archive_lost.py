@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from rig import BUILD, Mine, archived, eventually, run, status, text, until
+from rig import BUILD, Mine, archived, confirmed, eventually, run, status, text, until
 
 
 def case(folder: Path) -> None:
@@ -15,7 +15,7 @@ def case(folder: Path) -> None:
     text("collect", backup, archive)
     mine.stamp(3, "second")
     until(lambda: "second" in archived(archive), "the archive")
-    text("collect", archive, mine.devices[3], "--key", mine.collector, "--free")
+    text("collect", confirmed(archive), mine.devices[3], "--key", mine.collector, "--free")
     until(lambda: "second" not in stored(mine, folder), "the stamp to be erased")
     mine.stop(0)
     shutil.rmtree(archive)

@@ -6,7 +6,7 @@ With CONTROL=1 the holder stays on.
 import time
 from pathlib import Path
 
-from rig import require, text, within
+from rig import confirmed, require, text, within
 from rig.sites import CONTROL, Site
 
 ISSUER = 3
@@ -20,7 +20,7 @@ def case(folder: Path) -> None:
     holder = next(one for one in mine.holders(stamp) if one != ISSUER)
 
     def visit() -> None:
-        print(text("collect", folder / "archive", mine.devices[ISSUER], "--key", mine.collector, "--free"))
+        print(text("collect", confirmed(folder / "archive"), mine.devices[ISSUER], "--key", mine.collector, "--free"))
 
     if not CONTROL:
         mine.stop(holder)

@@ -10,7 +10,7 @@ import signal
 import time
 from pathlib import Path
 
-from rig import BUILD, archived, require, run, status, text, until, within
+from rig import BUILD, archived, confirmed, require, run, status, text, until, within
 from rig.sites import CONTROL, Site
 
 ISSUER = 3
@@ -25,7 +25,7 @@ def case(folder: Path) -> None:
     holder = next(one for one in mine.holders(stamp) if one not in (0, ISSUER))
     daemon = mine.running.pop(holder)
     daemon.send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
-    text("collect", archive, mine.devices[ISSUER], "--key", mine.collector, "--free")
+    text("collect", confirmed(archive), mine.devices[ISSUER], "--key", mine.collector, "--free")
     until(lambda: time.sleep(1) or not mine.holders(stamp), "the others to erase it")
     mine.stop(0)
     shutil.rmtree(archive)

@@ -9,7 +9,7 @@ import shutil
 import time
 from pathlib import Path
 
-from rig import BUILD, archived, require, run, status, text, until, within
+from rig import BUILD, archived, confirmed, require, run, status, text, until, within
 from rig.sites import CONTROL, Site
 
 ISSUER = 3
@@ -24,7 +24,7 @@ def case(folder: Path) -> None:
     assert stamp.copies == 3 and mine.client(ISSUER).wait_delivered(stamp.id, 120)
     holder = next(one for one in mine.holders(stamp) if one not in (0, ISSUER))
     mine.stop(holder)
-    text("collect", archive, mine.devices[ISSUER], "--key", mine.collector, "--free")
+    text("collect", confirmed(archive), mine.devices[ISSUER], "--key", mine.collector, "--free")
     until(lambda: time.sleep(1) or not mine.holders(stamp), "the others to erase it")
     for _ in range(RESTARTS):
         mine.stop(0)

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import Mine, archived, require, status, text, until
+from rig import Mine, archived, confirmed, require, status, text, until
 
 ISSUER = 3
 
@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     client, archive = mine.client(ISSUER), mine.archives[0]
     event = meshtime.Event.of(b"CH4 2.1%", retry_key="reading 17", label="gas", carry=True)
     assert client.wait_delivered(client.stamp(event).id, 120)
-    text("collect", archive, mine.devices[ISSUER], "--key", mine.collector, "--free")
+    text("collect", confirmed(archive), mine.devices[ISSUER], "--key", mine.collector, "--free")
     time.sleep(10)
     if os.environ.get("CONTROL") != "1":
         mine.stop(0)

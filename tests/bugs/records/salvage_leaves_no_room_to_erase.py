@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import BUILD, require, run, status, until, within
+from rig import BUILD, confirmed, require, run, status, until, within
 from rig.sites import CONTROL, Site
 
 SENSOR = 3
@@ -37,7 +37,8 @@ def case(folder: Path) -> None:
 
     if within(120, lambda: isinstance(alarm(), meshtime.Stamp)):
         return
-    freed = run(BUILD / "bin/meshtime", "collect", folder / "laptop", disk, "--key", mine.collector, "--free")
+    freed = run(BUILD / "bin/meshtime", "collect", confirmed(folder / "laptop"), disk, "--key", mine.collector,
+                "--free")
     print(freed.stdout, freed.stderr)
     mine.stop(SENSOR)
     mine.start(SENSOR)

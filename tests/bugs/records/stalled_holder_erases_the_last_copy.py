@@ -12,7 +12,7 @@ from pathlib import Path
 
 import meshtime
 from _slow import SlowMine
-from rig import BUILD, archived, require, run, status, text, until, within
+from rig import BUILD, archived, confirmed, require, run, status, text, until, within
 from rig.sites import CONTROL, Site
 
 ISSUER = 3
@@ -33,7 +33,7 @@ def case(folder: Path) -> None:
     with contextlib.suppress(meshtime.Error):  # So that a sync is under way.
         mine.client(holder).stamp(meshtime.Event.of(b"reading"), timeout_s=0.3)
     daemon = mine.running.pop(holder)
-    text("collect", archive, mine.devices[ISSUER], "--key", mine.collector, "--free")
+    text("collect", confirmed(archive), mine.devices[ISSUER], "--key", mine.collector, "--free")
     until(lambda: time.sleep(1) or not mine.holders(stamp), "the others to erase it")
     time.sleep(20)
     mine.stop(0)

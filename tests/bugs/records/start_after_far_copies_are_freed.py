@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import Mine, ask, require, text, until, within
+from rig import Mine, ask, confirmed, require, text, until, within
 
 DEVICES = 24
 
@@ -14,7 +14,7 @@ def case(folder: Path) -> None:
     until(lambda: ask("--device", mine.devices[0], "get", stamp.id, "--out", folder / "got")["clear"] is not False,
           "a far copy")
     mine.cut(range(10), range(10, DEVICES))
-    text("collect", folder / "archive", mine.devices[0], "--key", mine.collector, "--free")
+    text("collect", confirmed(folder / "archive"), mine.devices[0], "--key", mine.collector, "--free")
     mine.stop(0)
     daemon = mine.launch(0)
     require(not within(5, lambda: daemon.poll() is not None), "the device ends as it starts")

@@ -5,7 +5,7 @@ count only the copies that exist. With CONTROL=1 the issuer is a fixed device.
 import time
 from pathlib import Path
 
-from rig import require, text, within
+from rig import confirmed, require, text, within
 from rig.sites import CONTROL, Site
 
 ISSUER = 4
@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     assert stamp.copies == 3
     time.sleep(3)
     holders = [mine.devices[one] for one in mine.holders(stamp) if one != ISSUER]
-    text("collect", folder / "laptop", *holders, "--key", mine.collector, "--free")
+    text("collect", confirmed(folder / "laptop"), *holders, "--key", mine.collector, "--free")
     within(120, lambda: time.sleep(3) or mine.client(ISSUER).get(stamp.id).copies <= len(mine.holders(stamp)))
     copies, left = mine.client(ISSUER).get(stamp.id).copies, mine.holders(stamp)
     require(copies <= len(left),

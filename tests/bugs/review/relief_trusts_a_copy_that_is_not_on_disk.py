@@ -8,7 +8,7 @@ With CONTROL=1 the operator runs `sync` first. HOW=collect frees the gateway wit
 import os
 from pathlib import Path
 
-from rig import archived, ask, must, require, run, text, until
+from rig import archived, ask, confirmed, must, require, run, text, until
 from rig.outside import COMMAND, CONTROL, close_a_segment, mirror, one_gateway
 
 
@@ -32,9 +32,9 @@ def case(folder: Path) -> None:
         if CONTROL:
             must("sync", "--file-system", disk)
         if os.environ.get("HOW") == "collect":
-            text("collect", disk / "archive", mine.archives[0], "--keep-days", 0)
+            text("collect", confirmed(disk / "archive"), mine.archives[0], "--keep-days", 0)
         else:
-            must(*mirror(mine, disk / "archive", "--relieve"))
+            must(*mirror(mine, confirmed(disk / "archive"), "--relieve"))
         until(lambda: ask("segments", "list", mine.archives[0])["segments"][0]["state"] == "retired", "the relief")
         must("cp", image, folder / "cut")
         must("mount", "-o", "loop", folder / "cut", after)

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from rig import Mine, archived, must, require, run, text, until, within
+from rig import Mine, archived, confirmed, must, require, run, text, until, within
 from rig.archives import COMMAND, GATEWAY, own_cache, states, uploaded
 from rig.disks import fill_for_good, real_disk
 
@@ -59,7 +59,7 @@ def require_relief(folder: Path, kind: str, full: bool) -> None:
     said: list[str] = []
 
     def relieved() -> bool:
-        said[:] = mirror(mine, archive, "--relieve")[1]["remarks"]
+        said[:] = mirror(mine, confirmed(archive), "--relieve")[1]["remarks"]
         time.sleep(3)
         return "retired" in states(kept)
 

@@ -6,7 +6,7 @@ Right: only the first key that relieves it may, or else those that `relieved_by`
 from pathlib import Path
 
 from _disks import a_day, mirror, surface
-from rig import ask, eventually, require, text, until, within
+from rig import ask, confirmed, eventually, require, text, until, within
 from rig.archives import states
 
 
@@ -25,7 +25,7 @@ def case(folder: Path) -> None:
         for mine.collector in (own, visitor):
             until(lambda: mirror(mine, mine.collector.with_suffix(".archive"))[0] == 0, "a mirror")
         mine.collector = collector
-        if said := mirror(mine, collector.with_suffix(".archive"), "--relieve")[1]["remarks"]:
+        if said := mirror(mine, confirmed(collector.with_suffix(".archive")), "--relieve")[1]["remarks"]:
             require("relieved_by" in said[0] and not within(3, lambda: "here" not in states(kept)), str(said))
             return False
         eventually(60, lambda: "here" not in states(kept), "it objects to nothing, and keeps them")

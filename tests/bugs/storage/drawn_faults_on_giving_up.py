@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from _disks import surface
-from rig import eventually, must, require, text, until
+from rig import confirmed, eventually, must, require, text, until
 from rig.archives import GATEWAY, command, states, timeline, uploaded
 from rig.disks import MAKE, fill_for_good, real_disk
 
@@ -38,7 +38,7 @@ class History:
         for name, disk in self.disks.items():
             (folder / name).mkdir()
             must("mount", "--bind", disk, folder / name)
-        self.archive, self.shelf = folder / "srv/all", folder / "nas/all"
+        self.archive, self.shelf = confirmed(folder / "srv/all"), confirmed(folder / "nas/all")
         self.mine.settle()
         until((self.gateway / "segments/keep-days").exists, "the upkeep")
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import meshtime
 from _disks import start_as_the_service
-from rig import Mine, require, status, until, within
+from rig import Mine, confirmed, require, status, until, within
 from rig.archives import CONTROL, command
 from rig.disks import fill_for_good, real_disk
 
@@ -39,7 +39,7 @@ def case(folder: Path) -> None:
 
     if within(120, works):
         return
-    freed = command("collect", folder / "all", disk, "--key", mine.collector, "--free")
+    freed = command("collect", confirmed(folder / "all"), disk, "--key", mine.collector, "--free")
     require(within(30, works),
             f"after 150 s its store still has {(disk / 'store.db').stat().st_size >> 10} of {before >> 10} KiB, and "
             f"{sum(isinstance(each, meshtime.Stamp) for each in outcomes)} of {len(outcomes)} stamps were issued. The "

@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from _disks import a_day, mirrored, surface
-from rig import must, require
+from rig import confirmed, must, require
 from rig.archives import CONTROL, command, states
 from rig.disks import fill_for_good, real_disk
 
@@ -26,7 +26,7 @@ def case(folder: Path) -> None:
         mirrored(mine, archive)
     mine.stop()
     fill_for_good(disk)
-    done = [command("segments", "retire", archive, folder / "shelf", "--keep-days", 0) for _ in range(3)][-1]
+    done = [command("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0) for _ in range(3)][-1]
     room = os.statvfs(disk)
     require("retired" in states(archive),
             f"a full disk cannot be freed: exit {done.returncode}, {done.stderr.strip()}. The reserve still has "

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from _disks import a_day, mirror, surface
-from rig import require, until, within
+from rig import confirmed, require, until, within
 from rig.archives import CONTROL, states
 from rig.disks import fill_for_good, real_disk
 
@@ -30,7 +30,7 @@ def case(folder: Path) -> None:
     said: list[str] = []
 
     def relieved() -> bool:
-        said[:] = mirror(mine, folder / "all", "--relieve")[1]["remarks"]
+        said[:] = mirror(mine, confirmed(folder / "all"), "--relieve")[1]["remarks"]
         time.sleep(3)
         return "retired" in states(kept)
 

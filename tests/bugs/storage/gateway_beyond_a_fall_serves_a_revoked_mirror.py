@@ -6,7 +6,7 @@ Right: it gives that key nothing, by its outlet or its socket. With CONTROL=1 th
 
 from pathlib import Path
 
-from rig import Mine, archived, require, text, until, within
+from rig import Mine, archived, confirmed, require, text, until, within
 from rig.archives import CONTROL, command, own_cache
 
 
@@ -29,7 +29,8 @@ def case(folder: Path) -> None:
 
     def require_nothing(loot: Path) -> None:
         trust = ("--key", mine.collector, "--roster", stolen)
-        for words in (("mirror", loot, "--gateway", "127.0.2.8", "--relieve"), ("collect", loot, mine.devices[7])):
+        for words in (("mirror", confirmed(loot), "--gateway", "127.0.2.8", "--relieve"),
+                      ("collect", loot, mine.devices[7])):
             done = command(*words, *trust)
             require(not archived(loot), f"the revoked key's {words[0]} took {len(archived(loot))} stamps")
             require("collector" in done.stdout + done.stderr, f"it is not told why: {done.stdout}{done.stderr}")

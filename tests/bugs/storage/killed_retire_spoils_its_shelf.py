@@ -1,13 +1,13 @@
 """`segments retire` is killed at each of its first syncs and changes of mode, and is then run again.
 
-Right: that run retires the segments. It does not take the shelf that the first began for a bare mount point.
+Right: that run retires the segments. The shelf needs no second confirming.
 """
 
 import shutil
 from pathlib import Path
 
 from _disks import a_day, surface
-from rig import require, run, text
+from rig import confirmed, require, run, text
 from rig.archives import COMMAND, command, states
 
 
@@ -19,7 +19,7 @@ def case(folder: Path) -> None:
     text("collect", folder / "whole", mine.archives[0])
     for call, turn in (("fchmodat", 1), ("fsync", 1), ("fsync", 2), ("fsync", 3), ("fsync", 4)):
         archive = Path(shutil.copytree(folder / "whole", folder / f"{call}{turn}"))
-        job = ("segments", "retire", archive, f"{archive}.shelf", "--keep-days", 0)
+        job = ("segments", "retire", archive, confirmed(Path(f"{archive}.shelf/of/today")), "--keep-days", 0)
         run("strace", "-f", "-o", "/dev/null", "-e", f"inject={call}:signal=KILL:when={turn}", COMMAND, *job)
         done = command(*job)
         require(done.returncode == 0 and "retired" in states(archive), f"after a kill at {call} {turn}: {done.stderr}")

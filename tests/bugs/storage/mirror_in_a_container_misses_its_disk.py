@@ -7,7 +7,7 @@ Right: it relieves no gateway, as it would not outside a container. With CONTROL
 from pathlib import Path
 
 from _disks import a_day, mirror, surface
-from rig import archived, must, require, until, within
+from rig import archived, confirmed, must, require, until, within
 from rig.archives import CONTROL, states
 from rig.disks import real_disk
 
@@ -30,6 +30,7 @@ def case(folder: Path) -> None:
 
     mine.settle()
     must("mount", "--bind", disk, point)
+    confirmed(point / "archive")
     until(lambda: relieve()[0] == 0 and (mine.archives[0] / "segments/keep-days").exists(), "the mirror")
     must("umount", point)
     a_day(mine, "gas")

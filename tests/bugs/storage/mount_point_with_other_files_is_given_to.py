@@ -21,6 +21,7 @@ def case(folder: Path) -> None:
     mine.settle()
     a_day(mine, "monday", 3)
     job = ("collect", point / "mine/archive", mine.archives[0], "--keep-days", 0)
+    require(command("segments", "confirm", point / "mine/archive").returncode == 2, "it is confirmed with no disk")
     done = command(*job)
     require(done.returncode != 0 and "not mounted" in done.stderr and "retired" not in states(mine.archives[0]),
             f"the gateway gives its records up to a bare mount point, and the job exits {done.returncode}")
@@ -30,6 +31,8 @@ def case(folder: Path) -> None:
     require(done.returncode != 0 and "not mounted" in done.stderr and "retired" not in states(folder / "own"),
             f"the mount point itself is taken for a shelf, and the job exits {done.returncode}")
     real_disk(point)
+    for each in (point / "mine/archive", point):
+        text("segments", "confirm", each)
     done = command(*job)
     require(done.returncode == 0 and "retired" in states(mine.archives[0]), f"its disk is refused: {done.stderr}")
     done = command(*shelve)

@@ -6,7 +6,7 @@ Right: it relieves the gateway while the disk is there, and only then. With CONT
 from pathlib import Path
 
 from _disks import a_day, mirror, surface
-from rig import archived, eventually, must, require, until, within
+from rig import archived, confirmed, eventually, must, require, until, within
 from rig.archives import CONTROL, states
 from rig.disks import real_disk
 
@@ -21,7 +21,7 @@ def case(folder: Path) -> None:
     mine.settle()
     until((kept / "segments/keep-days").exists, "the upkeep")
     must("mount", "--bind", folder / "disk", point)
-    until(lambda: mirror(mine, point / "archive", "--relieve")[0] == 0, "the mirror")
+    until(lambda: mirror(mine, confirmed(point / "archive"), "--relieve")[0] == 0, "the mirror")
     must("umount", point)
     a_day(mine, "gas")
     said = mirror(mine, point / "archive", "--relieve")[1]["remarks"]

@@ -6,7 +6,7 @@ Right: `segments attach` saves the rest and exits 1. A sound copy from another s
 import shutil
 from pathlib import Path
 
-from rig import SOURCE, require, text
+from rig import SOURCE, confirmed, require, text
 from rig.archives import bad_sector, command, own_cache, pages_of_rows, timeline
 
 
@@ -16,7 +16,7 @@ def case(folder: Path) -> None:
     sound, archive, shelf, second = (folder / name for name in ("sound", "all", "shelf", "second"))
     text("collect", sound, folder / "daemons/archive")
     everything = timeline(sound)[1]
-    text("segments", "retire", sound, second, "--keep-days", 0)
+    text("segments", "retire", sound, confirmed(second), "--keep-days", 0)
     saved = []
     for page in pages_of_rows(min(second.glob("0*.db")))[::3]:
         for copy, original in ((archive, sound), (shelf, second)):

@@ -1,7 +1,7 @@
 """A job's first run goes to a folder of the root disk that holds other files, and which /etc/fstab does not name.
 
 That may be just the folder that was meant. Or a disk is mounted there by hand, and is away. The host is the same in
-both histories, so to refuse the second is to refuse the first.
+both histories, so nothing may be given up until the operator has confirmed it.
 """
 
 from pathlib import Path

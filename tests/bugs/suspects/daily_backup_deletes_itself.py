@@ -8,7 +8,7 @@ import re
 import time
 from pathlib import Path
 
-from rig import BUILD, SOURCE, archived, must, require, run, status, text, until
+from rig import BUILD, SOURCE, archived, confirmed, must, require, run, status, text, until
 from rig.disks import real_disk
 from rig.hosts import CABLE, CONTROL, Site, command, say
 
@@ -29,9 +29,10 @@ def case(folder: Path) -> None:
     stamps = mine.stamp(2, *(f"reading {number}" for number in range(50)))
     until(lambda: len(archived(mine.archives[0])) == 50 and status(mine.devices[2])["backlog"] == 0, "the upload")
     text("segments", "mend", mine.archives[0])  # Closes the open file, as a few megabytes would.
-    until(lambda: time.sleep(2) or text("mirror", archive, "--key", mine.collector, "--gateway", CABLE, "--relieve")
+    until(lambda: time.sleep(2)
+          or text("mirror", confirmed(archive), "--key", mine.collector, "--gateway", CABLE, "--relieve")
           and not archived(mine.archives[0]), "the relief")
-    until(lambda: time.sleep(5) or text("collect", archive, *mine.devices, "--key", mine.collector, "--free")
+    until(lambda: time.sleep(5) or text("collect", confirmed(archive), *mine.devices, "--key", mine.collector, "--free")
           and not mine.holders(stamps[0]), "the devices to erase")
     run_daily()
     assert len(archived(backup)) == 50 and command("audit", backup).returncode == 0

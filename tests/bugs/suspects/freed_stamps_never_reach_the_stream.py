@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import meshtime
-from rig import fill, require, status, until
+from rig import confirmed, fill, require, status, until
 from rig.hosts import CABLE, CONTROL, Site, command, events, say
 
 
@@ -29,7 +29,7 @@ def case(folder: Path) -> None:
     issued = {stamp.id for stamp in mine.stamp(3, *(f"reading {number}" for number in range(20)))}
     issued.add(sensor.stamp(meshtime.Event.of(b"CH4 2.1%", label="gas", carry=True, urgent=True)).id)
     time.sleep(30)
-    freed = command("collect", folder / "laptop", mine.devices[3], "--key", mine.collector, "--free")
+    freed = command("collect", confirmed(folder / "laptop"), mine.devices[3], "--key", mine.collector, "--free")
     say(freed.returncode, freed.stdout, freed.stderr)
     time.sleep(10)
     mine.heal()

@@ -8,7 +8,7 @@ import shutil
 import time
 from pathlib import Path
 
-from rig import archived, ask, require, status, text, until
+from rig import archived, ask, confirmed, require, status, text, until
 from rig.hosts import CABLE, CONTROL, Site, command, say
 
 
@@ -24,7 +24,7 @@ def case(folder: Path) -> None:
     until(lambda: len(archived(mine.archives[0])) == 50 and status(mine.devices[2])["backlog"] == 0, "the upload")
     text("segments", "mend", mine.archives[0])  # Closes the open file, as a few megabytes would.
     time.sleep(2)
-    text("mirror", folder / "scratch", "--key", laptop, "--gateway", CABLE, *["--relieve"] * (not CONTROL))
+    text("mirror", confirmed(folder / "scratch"), "--key", laptop, "--gateway", CABLE, *["--relieve"] * (not CONTROL))
     shutil.rmtree(folder / "scratch")
     time.sleep(90)
     done = command("mirror", archive, "--key", mine.collector, "--gateway", CABLE)

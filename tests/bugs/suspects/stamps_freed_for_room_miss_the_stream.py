@@ -7,14 +7,14 @@ Right: they reach the gateway by themselves. `collect` says that room is still s
 from pathlib import Path
 
 from _cut_off import short_of_room
-from rig import ask, require
+from rig import ask, confirmed, require
 from rig.archives import uploaded
 from rig.surface import ids_in
 
 
 def case(folder: Path) -> None:
     mine, issued = short_of_room(folder)
-    said = ask("collect", folder / "laptop", *mine.devices[1:], "--key", mine.collector, "--free", code=1)
+    said = ask("collect", confirmed(folder / "laptop"), *mine.devices[1:], "--key", mine.collector, "--free", code=1)
     require(not said["freed_unsent"] and "--free-unsent" in said["failed"][0], f"it frees them unasked: {said}")
     mine.start(0)
     uploaded(mine, "later", 3)

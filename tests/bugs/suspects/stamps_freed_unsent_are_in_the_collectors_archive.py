@@ -6,14 +6,15 @@ Right: it says so, and they all reach an archive into which the collector's is c
 from pathlib import Path
 
 from _cut_off import short_of_room
-from rig import ask, require, text
+from rig import ask, confirmed, require, text
 from rig.archives import uploaded
 from rig.surface import ids_in
 
 
 def case(folder: Path) -> None:
     mine, issued = short_of_room(folder)
-    said = ask("collect", folder / "laptop", *mine.devices[1:], "--key", mine.collector, "--free", "--free-unsent",
+    said = ask("collect", confirmed(folder / "laptop"), *mine.devices[1:], "--key", mine.collector, "--free",
+               "--free-unsent",
                code=1)
     require(said["freed_unsent"], f"it makes no room: {said}")
     mine.start(0)
