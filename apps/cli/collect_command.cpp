@@ -331,10 +331,10 @@ class Collection {
   /// `note` is where the giver of the records in `folder` remembers its keepers.
   void require_admitted(const fs::path& note, const fs::path& folder) {
     const std::lock_guard lock(mutex_);
-    const archive::Keeper keeper =
-        Archive::keeper_at(archive_.path());
-    const std::string objection = keeper.identity == identity_ || !keeper.fault.empty() ? archive::Keepers({note}).admit(keeper, folder)
-                                                               : "another folder has taken its place";
+    const archive::Keeper keeper = Archive::keeper_at(archive_.path());
+    const std::string objection = keeper.identity == identity_ || !keeper.fault.empty()
+                                      ? archive::Keepers({note}).admit(keeper, folder)
+                                      : "another folder has taken its place";
     if (!objection.empty())
       throw BadInput(
           fmt::format("it was read, but gives nothing up to {}, as {}", archive_.path().string(), objection));

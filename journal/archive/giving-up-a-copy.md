@@ -2,6 +2,8 @@
 
 Each archive and shelf has an identity inside it, and whoever gives copies up remembers those that it has given to. With the file system's own answers, that replaces the notes of mount points. Nine kinds of wrong storage are now refused by all four jobs that give copies up. The price is one command, `segments confirm`, after a move to another disk.
 
+**Status:** its rule of what is meant was replaced by [one confirmation of each keeper](confirmed-keepers.md).
+
 ## The problem
 
 Version 0.6 proved that a copy could be read back, and not where it was. Models that had not written the code found these:

@@ -27,9 +27,9 @@ struct Identity {
   std::uint64_t serial = 0;
   std::uint64_t birthmark = 0;  ///< Another one shows that the folder is a copy.
   unsigned trust = static_cast<unsigned>(Trust::unconfirmed);
-  std::uint64_t disk = 0;  ///< So does another of these. Version 0.7 kept neither it
+  std::uint64_t disk = 0;        ///< So does another of these. Version 0.7 kept neither it
   std::uint64_t written_ns = 0;  ///< nor the rest.
-  bool is_again = false;  ///< It was confirmed already.
+  bool is_again = false;         ///< It was confirmed already.
 };
 
 std::uint64_t word_for(const std::string& text) {
@@ -37,7 +37,8 @@ std::uint64_t word_for(const std::string& text) {
 }
 
 std::uint64_t ns_of(std::chrono::system_clock::time_point date) {
-  return static_cast<std::uint64_t>(std::max<std::int64_t>(std::chrono::nanoseconds(date.time_since_epoch()).count(), 0));
+  return static_cast<std::uint64_t>(
+      std::max<std::int64_t>(std::chrono::nanoseconds(date.time_since_epoch()).count(), 0));
 }
 
 std::string machine_id() {
@@ -74,12 +75,14 @@ std::optional<Identity> identity_in(const fs::path& folder) {
 }
 
 Identity new_identity(const fs::path& records, std::uint64_t line, Trust trust) {
-  return {line, random_word(), birthmark_of(records), static_cast<unsigned>(trust), disk_of(records), date_ns()};
+  return {line,     random_word(), birthmark_of(records), static_cast<unsigned>(trust), disk_of(records),
+          date_ns()};
 }
 
 Bytes text_of(const Identity& identity) {
-  const std::string text = fmt::format("{} {} {} {} {} {} {:d}\n", identity.line, identity.serial, identity.birthmark,
-                                       identity.trust, identity.disk, identity.written_ns, identity.is_again);
+  const std::string text =
+      fmt::format("{} {} {} {} {} {} {:d}\n", identity.line, identity.serial, identity.birthmark,
+                  identity.trust, identity.disk, identity.written_ns, identity.is_again);
   return {text.begin(), text.end()};
 }
 
@@ -90,7 +93,11 @@ bool is_on_its_disk(const Identity& identity, const fs::path& records) {
 /// Empty unless a disk is known to be missing.
 std::string missing_disk(const fs::path& records) {
   const fs::path point = missing_mount_above(records);
-  return point.empty() ? "" : fmt::format("/etc/fstab has a disk for {}, which is not mounted. Mount it, or take that line out", point.string());
+  return point.empty()
+             ? ""
+             : fmt::format(
+                   "/etc/fstab has a disk for {}, which is not mounted. Mount it, or take that line out",
+                   point.string());
 }
 
 Keeper look_at(const fs::path& folder, const fs::path& records) {
@@ -109,7 +116,8 @@ Keeper look_at(const fs::path& folder, const fs::path& records) {
   keeper.line = kept ? line_at(folder) : line_before_0_7(folder);
   if (!kept) return keeper;
   const bool is_elsewhere = !is_on_its_disk(*kept, records);
-  keeper.identity = word_for(fmt::format("{} {}{}", kept->serial, keeper.birthmark, is_elsewhere ? " copied" : ""));
+  keeper.identity =
+      word_for(fmt::format("{} {}{}", kept->serial, keeper.birthmark, is_elsewhere ? " copied" : ""));
   if (is_elsewhere || kept->birthmark != keeper.birthmark) return keeper;
   keeper.line = kept->line;
   keeper.trust = Trust(kept->trust);
@@ -134,7 +142,8 @@ Keeper read_keeper(Reader& in) {
 }
 
 void write_whereabouts(Writer& out, const Keeper& keeper) {
-  for (const std::uint64_t word : {keeper.path, keeper.mount, keeper.confirmed_ns, keeper.found_ns}) out.word(word);
+  for (const std::uint64_t word : {keeper.path, keeper.mount, keeper.confirmed_ns, keeper.found_ns})
+    out.word(word);
   out.varint(keeper.may_be_on_root ? 1 : 0);
   out.varint(keeper.is_confirmed_again ? 1 : 0);
 }
@@ -165,8 +174,8 @@ void give_identity(const fs::path& folder, const fs::path& records) {
 
 void give_late_identity(const fs::path& folder, const fs::path& records) {
   if (identity_in(folder)) return;
-  publish_file(folder / kIdentityFile, text_of(new_identity(records, line_before_0_7(folder), Trust::unconfirmed)),
-               Publish::replace);
+  publish_file(folder / kIdentityFile,
+               text_of(new_identity(records, line_before_0_7(folder), Trust::unconfirmed)), Publish::replace);
 }
 
 void confirm(const fs::path& folder, const fs::path& records) {
@@ -176,7 +185,9 @@ void confirm(const fs::path& folder, const fs::path& records) {
   make_folder(records);
   const std::optional<Identity> kept = identity_in(folder);
   // A copy takes over its original's line, so that the original is no longer given to.
-  const std::uint64_t line = kept ? kept->line : folder == records ? line_at(folder) : line_before_0_7(folder);
+  const std::uint64_t line = kept                ? kept->line
+                             : folder == records ? line_at(folder)
+                                                 : line_before_0_7(folder);
   Identity made = new_identity(records, line, Trust::confirmed);
   made.is_again = look_at(folder, records).trust == Trust::confirmed;
   publish_with_reserve(records, folder / kIdentityFile, text_of(made));
@@ -193,8 +204,7 @@ bool lacks_disk_of_0_6(const fs::path& folder, const fs::path& stem) {
         std::string line;
         std::getline(std::getline(lines, used), line);
         const fs::path point = line;
-        return point.is_absolute() && is_within(real, point) &&
-               !(exists(point) && is_mount_root(point));
+        return point.is_absolute() && is_within(real, point) && !(exists(point) && is_mount_root(point));
       });
 }
 

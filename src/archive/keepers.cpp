@@ -21,7 +21,8 @@ namespace fs = std::filesystem;
 using Known = Keepers::Known;
 
 constexpr const char* kReplaced = "another has since taken its place, whose disk perhaps is not mounted";
-constexpr const char* kConfirmAgain = ". If it is the one that is meant, run `meshtime segments confirm` on it";
+constexpr const char* kConfirmAgain =
+    ". If it is the one that is meant, run `meshtime segments confirm` on it";
 
 std::vector<Known> read_note(const fs::path& note) {
   std::vector<Known> all;

@@ -112,7 +112,8 @@ void write_with_reserve(const fs::path& folder, const fs::path& file, std::uint6
 void publish_note(const fs::path& file, ByteView bytes) {
   const fs::path folder = file.parent_path();
   const std::uint64_t room = room_of(spare_for(folder, bytes.size()));
-  room > 0 && room < kLeastBytes ? publish_with_reserve(folder, file, bytes) : publish_file(file, bytes, Publish::replace);
+  room > 0 && room < kLeastBytes ? publish_with_reserve(folder, file, bytes)
+                                 : publish_file(file, bytes, Publish::replace);
 }
 
 void publish_with_reserve(const fs::path& folder, const fs::path& file, ByteView bytes, bool grows) {

@@ -28,7 +28,8 @@ class Archive {
   /// It also stands in for one that is lost or damaged.
   explicit Archive(const std::filesystem::path& path, const RosterPtr& other = nullptr,
                    archive::Store::Options options = {});
-  /// Makes an empty archive, closed to other users, unless the path is one already. Throws if it would be in memory.
+  /// Makes an empty archive, closed to other users, unless the path is one already. Throws if it would be in
+  /// memory.
   static void create(const std::filesystem::path& path, const Roster& roster);
   /// Who is at that path now, or would be made there.
   static archive::Keeper keeper_at(const std::filesystem::path& path);

@@ -62,7 +62,8 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
   archive_.prepare_to_add();
   archive::give_late_identity(path, path / inquiry::kSegmentsFolder);
   const archive::Keeper found = keeper();
-  if (found.identity == 0) throw std::runtime_error(fmt::format("{} is not filled, as {}", path.string(), found.fault));
+  if (found.identity == 0)
+    throw std::runtime_error(fmt::format("{} is not filled, as {}", path.string(), found.fault));
   place_ = is_of_0_5 ? found.line & ~kOwnPlace : found.line | kOwnPlace;
   archive_.upkeep().mend();
   archive_.add({});
@@ -98,7 +99,8 @@ void Depot::follow_roster() {
 
 std::string Depot::objection_to(const archive::Keeper& keeper, const std::filesystem::path& key_file) try {
   using std::filesystem::path;
-  if (keeper.trust == archive::Trust::of_0_7 && archive::lacks_disk_of_0_6(archive_.path(), path(key_file) += ".mount-"))
+  if (keeper.trust == archive::Trust::of_0_7 &&
+      archive::lacks_disk_of_0_6(archive_.path(), path(key_file) += ".mount-"))
     return archive::kIsUnconfirmed;
   const std::lock_guard lock(keepers_mutex_);
   return archive::Keepers({path(key_file) += ".keepers"}).vouch_for(keeper);

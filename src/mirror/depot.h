@@ -50,7 +50,8 @@ class Depot {
   [[nodiscard]] std::uint64_t place() const { return place_; }
   [[nodiscard]] archive::Keeper keeper() const { return inquiry::Archive::keeper_at(archive_.path()); }
   /// Why this host would have nothing given up to it. It remembers its keepers beside the key.
-  [[nodiscard]] std::string objection_to(const archive::Keeper& keeper, const std::filesystem::path& key_file);
+  [[nodiscard]] std::string objection_to(const archive::Keeper& keeper,
+                                         const std::filesystem::path& key_file);
   [[nodiscard]] RosterPtr roster() const;
   /// Takes an untrusted file, if it is a later version of the mine's.
   void keep_roster(Bytes file, std::optional<DeviceId> gateway = std::nullopt);

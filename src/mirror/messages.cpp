@@ -48,9 +48,11 @@ void require_sound(const Reader& in) {
 }  // namespace
 
 Bytes encode(const Ask& ask) {
-  Writer out = start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
-                                    (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0) |
-                                    (ask.wants_tries ? kWantsTries : 0) | (ask.keeper ? kNamesKeeper | kPlacesKeeper : 0) | (ask.stored ? kTellsStored : 0));
+  Writer out =
+      start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
+                           (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0) |
+                           (ask.wants_tries ? kWantsTries : 0) |
+                           (ask.keeper ? kNamesKeeper | kPlacesKeeper : 0) | (ask.stored ? kTellsStored : 0));
   out.varint(ask.roster_version);
   out.raw(ask.roster_head);
   if (ask.proves) {
@@ -93,7 +95,8 @@ Ask decode_ask(ByteView bytes) {
 Bytes encode(const Haul& haul) {
   Writer out =
       start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) |
-                             (haul.retired_until ? kDatesRetired : 0) | (haul.tries.empty() ? 0 : kHasTries) | (haul.knows_keepers ? kKnowsKeepers : 0));
+                             (haul.retired_until ? kDatesRetired : 0) | (haul.tries.empty() ? 0 : kHasTries) |
+                             (haul.knows_keepers ? kKnowsKeepers : 0));
   out.natural(haul.reached.ns);
   for (const ByteView field :
        {bytes_of(haul.refusal), bytes_of(haul.problem), bytes_of(haul.addresses), ByteView(haul.roster)})

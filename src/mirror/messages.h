@@ -47,7 +47,7 @@ struct Haul {
   archive::Places retired;  ///< All, if that is new and it skips or ends. In a relief, those of one segment.
   /// With all of those: none of their stamps is later. Version 0.5 did not say.
   std::optional<MeshTime> retired_until;
-  Bytes tries;  ///< For `inquiry::read_tries`, if they were wanted.
+  Bytes tries;                ///< For `inquiry::read_tries`, if they were wanted.
   bool knows_keepers = true;  ///< It goes by `archive::Keepers`. Earlier versions did not.
 };
 

@@ -48,10 +48,12 @@ void Register::hear(const Roster& roster, const MirrorId& mirror, archive::Curso
   changed_.wait_for(lock, kWaitForSave, [&] { return saved_ >= wanted; });
 }
 
-std::optional<Senior> Register::slowest_senior(const archive::Snapshot& files, const Roster& roster, const PublicKey& key, const Ask& ask) {
+std::optional<Senior> Register::slowest_senior(const archive::Snapshot& files, const Roster& roster,
+                                               const PublicKey& key, const Ask& ask) {
   const archive::Keeper& keeper = ask.keeper.value();
   const std::lock_guard alone(keepers_mutex_);
-  return mirrors_.slowest_senior(files, roster, {key, ask.place}, ask.date_s, keeper, keepers_.forerunners_of(keeper));
+  return mirrors_.slowest_senior(files, roster, {key, ask.place}, ask.date_s, keeper,
+                                 keepers_.forerunners_of(keeper));
 }
 
 std::string Register::admit(const Roster& roster, const inquiry::Retention& retention, const PublicKey& key,
@@ -61,7 +63,8 @@ std::string Register::admit(const Roster& roster, const inquiry::Retention& rete
   if (!retention.relievers.empty() &&
       std::ranges::count(retention.relievers, roster.entry(collector).value().name) == 0)
     return "gateway.relieved_by does not name its key";
-  for (const std::string& scope : retention.relievers.empty() ? keepers_.scopes() : std::vector<std::string>()) {
+  for (const std::string& scope :
+       retention.relievers.empty() ? keepers_.scopes() : std::vector<std::string>()) {
     const auto first = parse_number<DeviceId>(scope);
     if (first == collector) break;
     if (const auto entry = first ? roster.entry(*first) : std::nullopt;

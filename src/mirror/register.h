@@ -25,7 +25,8 @@ class Register {
   std::string admit(const Roster& roster, const inquiry::Retention& retention, const PublicKey& key,
                     const archive::Keeper& keeper);
   /// See `Mirrors::slowest_senior`. It asks for a relief.
-  std::optional<Senior> slowest_senior(const archive::Snapshot& files, const Roster& roster, const PublicKey& key, const Ask& ask);
+  std::optional<Senior> slowest_senior(const archive::Snapshot& files, const Roster& roster,
+                                       const PublicKey& key, const Ask& ask);
 
  private:
   void keep_saving(const std::stop_token& stop);

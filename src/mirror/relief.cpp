@@ -50,8 +50,7 @@ Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster,
     return {.at_end = true, .problem = "keeps all its records until this mirror is upgraded"};
   if (keeper_ != ask.keeper->identity) {
     *this = {};
-    if (const std::string objection = known.admit(roster, *retention, key, *ask.keeper);
-        !objection.empty())
+    if (const std::string objection = known.admit(roster, *retention, key, *ask.keeper); !objection.empty())
       return {.at_end = true, .problem = std::string(kGivesNothingUp) + objection};
     keeper_ = ask.keeper->identity;
   }
@@ -60,7 +59,9 @@ Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster,
     throw std::runtime_error("a segment took over an hour to read back");
   if (next_key_) return next_part();
   if (const auto done = std::exchange(segment_, nullptr)) {
-    if (!done->is_retired()) inquiry::give_word(archive, Word::released, inquiry::Speaker::outlet, *done);
+    // The gateway retires it on that word. With room for nothing but its remains, that is done here.
+    if (!done->is_retired() && !inquiry::give_word(archive, Word::released, inquiry::Speaker::outlet, *done))
+      inquiry::retire_released(archive.path(), age, [&] { return std::set{done->name().text()}; });
     if (!done->is_retired() || ask.holds_retired)
       inquiry::give_word(archive, Word::confirmed, inquiry::Speaker::outlet, *done);
   }
@@ -71,13 +72,13 @@ Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster,
   const auto senior = known.slowest_senior(*now, roster, key, ask);
   for (const auto& each : now->segments) {
     if (!sent_.insert(each->name().text()).second || !inquiry::is_old(*each, age, date_s)) continue;
-    if (senior && senior->count < each->name().end &&
-        !inquiry::is_old(*each, age + kWaitForSenior, date_s)) {
+    if (senior && senior->count < each->name().end && !inquiry::is_old(*each, age + kWaitForSenior, date_s)) {
       problem_ =
           fmt::format("keeps some records for up to {} more days, as the mirror of {} has yet to take them",
                       kWaitForSenior.count(), senior->name);
       if (senior->has_same_key)
-        problem_ += " into another archive. If this one replaces that, run `meshtime segments confirm` on it again";
+        problem_ +=
+            " into another archive. If this one replaces that, run `meshtime segments confirm` on it again";
       continue;
     }
     segment_ = each;

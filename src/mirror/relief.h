@@ -14,7 +14,8 @@ class Relief {
  public:
   /// `key` is the mirror's, which is a collector's in the roster.
   Haul answer(const inquiry::Archive& archive, const Roster& roster,
-              const std::optional<inquiry::Retention>& retention, Register& known, const PublicKey& key, const Ask& ask);
+              const std::optional<inquiry::Retention>& retention, Register& known, const PublicKey& key,
+              const Ask& ask);
 
  private:
   Haul next_part();

@@ -67,7 +67,8 @@ void Mirrors::follow(const Roster& roster) {
   // Room is made by whichever of a key's has been silent longest.
   for (auto each = all_.begin(); each != all_.end();) {
     const auto later = std::ranges::count_if(all_, [&](const Known& other) {
-      return has_same_key(*each, other) && std::pair(other.heard_s, other.turn) > std::pair(each->heard_s, each->turn);
+      return has_same_key(*each, other) &&
+             std::pair(other.heard_s, other.turn) > std::pair(each->heard_s, each->turn);
     });
     each = std::cmp_greater_equal(later, kMostOfOneKey) ? all_.erase(each) : std::next(each);
   }
@@ -84,9 +85,8 @@ void Mirrors::load() {
 
 bool Mirrors::hear(const Roster& roster, const MirrorId& mirror, archive::Cursor stored) {
   const std::lock_guard lock(mutex_);
-  const auto itself = std::ranges::find_if(all_, [&](const Known& each) {
-    return each.id.key == mirror.key && each.id.place == mirror.place;
-  });
+  const auto itself = std::ranges::find_if(
+      all_, [&](const Known& each) { return each.id.key == mirror.key && each.id.place == mirror.place; });
   if (itself != all_.end()) {
     itself->heard_s = inquiry::date_now();
     itself->is_heard = true;
@@ -119,7 +119,9 @@ void Mirrors::save() try {
       const std::string old = archive::text_in(note);
       // A full disk has few spare files, and a count that is too low only delays.
       const bool is_needed = std::ranges::count(text, '\n') > std::ranges::count(old, '\n');
-      if (old != text) is_needed ? archive::publish_note(note, bytes_of(text)) : publish_file(note, bytes_of(text), Publish::replace);
+      if (old != text)
+        is_needed ? archive::publish_note(note, bytes_of(text))
+                  : publish_file(note, bytes_of(text), Publish::replace);
     } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is saved again later.
     }
   }
@@ -128,7 +130,8 @@ void Mirrors::save() try {
 
 std::optional<Senior> Mirrors::slowest_senior(const archive::Snapshot& files, const Roster& roster,
                                               const MirrorId& mirror, std::int64_t its_date_s,
-                                              const archive::Keeper& keeper, const std::vector<std::uint64_t>& forerunners) {
+                                              const archive::Keeper& keeper,
+                                              const std::vector<std::uint64_t>& forerunners) {
   load();
   const std::lock_guard lock(mutex_);
   follow(roster);
@@ -136,22 +139,35 @@ std::optional<Senior> Mirrors::slowest_senior(const archive::Snapshot& files, co
   const std::int64_t now_s = inquiry::date_now();
   // By this host's date. The second allows for rounding.
   const std::int64_t confirmed_s =
-      now_s + 1 - static_cast<std::int64_t>((keeper.found_ns - std::min(keeper.confirmed_ns, keeper.found_ns)) / kSecond);
+      now_s + 1 -
+      static_cast<std::int64_t>((keeper.found_ns - std::min(keeper.confirmed_ns, keeper.found_ns)) / kSecond);
+  const auto itself = std::ranges::find_if(all_, [&](const Known& each) { return is_same(each, own); });
+  const std::int64_t began_s = itself == all_.end() ? now_s : static_cast<std::int64_t>(itself->turn / kSecond);
+  const bool is_confirmed = keeper.trust == archive::Trust::confirmed;
+  // One that has been heard since then is still in use.
+  const auto is_succeeded = [&](const Known& each) {
+    if (std::ranges::any_of(forerunners, [&](std::uint64_t line) { return (line | kOwnPlace) == (each.id.place | kOwnPlace); }))
+      return each.heard_s <= std::max(began_s, is_confirmed ? confirmed_s : 0);
+    // A trial may be confirmed once, as that is what its refusal asks for.
+    return is_confirmed && keeper.is_confirmed_again && each.heard_s <= confirmed_s;
+  };
   const auto is_finished = [&](const Known& each) {
-    // A trial may be confirmed once, as that is what the refusal asks for.
-    const bool is_succeeded = keeper.is_confirmed_again || std::ranges::any_of(forerunners, [&](std::uint64_t line) { return (line | kOwnPlace) == (each.id.place | kOwnPlace); });
-    if (has_same_key(each, own) && is_succeeded && keeper.trust == archive::Trust::confirmed && each.heard_s <= confirmed_s) return true;
+    if (has_same_key(each, own) && is_succeeded(each)) return true;
     return std::min(now_s, its_date_s) > each.heard_s + kFinishedAfterS &&
-           std::ranges::any_of(all_, [&](const Known& other) { return has_same_key(each, other) && other.heard_s > each.heard_s; });
+           std::ranges::any_of(all_, [&](const Known& other) {
+             return has_same_key(each, other) && other.heard_s > each.heard_s;
+           });
   };
   std::optional<Senior> slowest;
   for (const Known& each : all_) {
     if (is_same(each, own)) break;
     const auto entry = each.collector ? roster.entry(*each.collector) : std::nullopt;
     const std::uint64_t count = files.knows(each.stored) ? each.stored.count : 0;
-    if (!entry || !entry->collector || entry->revoked || (slowest && slowest->count <= count) || is_finished(each))
+    if (!entry || !entry->collector || entry->revoked || (slowest && slowest->count <= count) ||
+        is_finished(each))
       continue;
-    slowest = {entry->name.empty() ? to_hex(each.id.key) : std::string(entry->name), count, has_same_key(each, own)};
+    slowest = {entry->name.empty() ? to_hex(each.id.key) : std::string(entry->name), count,
+               has_same_key(each, own)};
   }
   return slowest;
 }

@@ -36,7 +36,8 @@ class Mirrors {
   /// See `Keepers::forerunners_of`. Throws std::system_error if a note cannot be read.
   std::optional<Senior> slowest_senior(const archive::Snapshot& files, const Roster& roster,
                                        const MirrorId& mirror, std::int64_t its_date_s,
-                                       const archive::Keeper& keeper, const std::vector<std::uint64_t>& forerunners);
+                                       const archive::Keeper& keeper,
+                                       const std::vector<std::uint64_t>& forerunners);
 
   struct Known {
     MirrorId id;

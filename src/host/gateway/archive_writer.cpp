@@ -86,11 +86,12 @@ void ArchiveWriter::keep_up() {
     const std::shared_ptr<KeptArchive> archive = to_keep_up_;
     lock.unlock();
     const KeptArchive::Step step = [this] { require_running(); };
+    const auto released = [this] { return inquiry::standing_word(path_, inquiry::Word::released); };
     std::string problem;
     // Either may be the cure for what stops the other.
     for (const bool retires : {true, false}) {
       try {
-        if (retires && keep_) KeptArchive::retire_released(path_, keep_->age, step);
+        if (retires && keep_) inquiry::retire_released(path_, keep_->age, released, step);
         if (!retires && archive) archive->keep_up(step, keep_);
       } catch (const std::runtime_error& error) {
         problem = error.what();
@@ -149,7 +150,8 @@ void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHol
 
 void ArchiveWriter::require_own() const {
   const archive::Keeper found = inquiry::Archive::keeper_at(path_);
-  if (!found.fault.empty()) throw std::runtime_error(fmt::format("{} is not used, as {}", path_.string(), found.fault));
+  if (!found.fault.empty())
+    throw std::runtime_error(fmt::format("{} is not used, as {}", path_.string(), found.fault));
   std::string doubt = keepers_.doubt_of_own(found, scope_of(path_));
   if (archive::lacks_disk_of_0_6(path_, note_)) doubt = "its disk is not mounted";
   if (doubt.empty()) return;

@@ -265,24 +265,6 @@ void KeptArchive::keep_up(const Step& step, const std::optional<inquiry::Retenti
   scrub(step);
 }
 
-void KeptArchive::retire_released(const fs::path& path, std::chrono::days keep, const Step& step) {
-  const std::set<std::string> names = inquiry::standing_word(path, inquiry::Word::released);
-  if (std::ranges::none_of(names, [&](const std::string& name) {
-        return fs::exists(path / inquiry::kSegmentsFolder / (name + archive::kDataEnding));
-      }))
-    return;
-  const auto require_standing = [&](const archive::Segment& segment) {
-    if (!inquiry::standing_word(path, inquiry::Word::released).contains(segment.name().text()))
-      throw std::runtime_error("a mirror's word has lapsed meanwhile");
-  };
-  inquiry::retire(
-      inquiry::Archive(path, nullptr, {archive::OnDamage::refuse, kLockPatience}),
-      {.age = keep,
-       .secure = require_standing,
-       .is_meant = [&](const archive::Segment& each) { return names.contains(each.name().text()); },
-       .step = step});
-}
-
 void KeptArchive::scrub(const Step& step) {
   const HostTime began = host_now();
   if (began < next_scrub_) return;

@@ -29,8 +29,6 @@ class KeptArchive {
   /// Closes and merges files, and now and then reads one through from the disk. Mirrors may release older
   /// ones than `keep`.
   void keep_up(const Step& step, const std::optional<inquiry::Retention>& keep = std::nullopt);
-  /// Retires those. It needs no object, as none can be had while the disk is full.
-  static void retire_released(const std::filesystem::path& path, std::chrono::days keep, const Step& step);
 
   /// Throws if the folder is no longer the archive that was opened.
   void require_same() const;

@@ -29,7 +29,8 @@ namespace fs = std::filesystem;
 
 struct statx status_of(const fs::path& path) {
   struct statx found {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &found) != 0) throw_errno("cannot look at " + path.string());
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &found) != 0)
+    throw_errno("cannot look at " + path.string());
   return found;
 }
 
@@ -155,12 +156,14 @@ bool is_within(const fs::path& path, const fs::path& folder) {
 bool is_mount_root(const fs::path& folder) {
   const struct statx found = status_of(folder);
   // Linux has told since 5.8.
-  if ((found.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) == 0) return mount_of(folder).value_or(Mount{"/"}).point == folder;
+  if ((found.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) == 0)
+    return mount_of(folder).value_or(Mount{"/"}).point == folder;
   return (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
 bool begins_a_volume(const fs::path& folder) {
-  return (status_of(folder).stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || !folder.has_relative_path() || device_of(folder) != device_of(folder.parent_path());
+  return (status_of(folder).stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || !folder.has_relative_path() ||
+         device_of(folder) != device_of(folder.parent_path());
 }
 
 std::uint64_t birthmark_of(const fs::path& folder) {

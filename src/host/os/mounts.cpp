@@ -23,7 +23,8 @@ std::string text_of(const char* field) { return field == nullptr ? "" : field; }
 /// In the file's order. A host may have no such file.
 std::vector<Mount> mounts_in(const char* file) {
   const std::unique_ptr<libmnt_table, void (*)(libmnt_table*)> table(mnt_new_table(), mnt_unref_table);
-  const std::unique_ptr<libmnt_iter, void (*)(libmnt_iter*)> each(mnt_new_iter(MNT_ITER_FORWARD), mnt_free_iter);
+  const std::unique_ptr<libmnt_iter, void (*)(libmnt_iter*)> each(mnt_new_iter(MNT_ITER_FORWARD),
+                                                                  mnt_free_iter);
   const int result = table && each ? mnt_table_parse_file(table.get(), file) : -ENOMEM;
   if (result != 0 && result != -ENOENT)
     throw std::system_error(-result, std::generic_category(), std::string("cannot read ") + file);
@@ -45,12 +46,14 @@ std::vector<Mount> mounted() { return mounts_in("/proc/self/mountinfo"); }
 
 std::optional<Mount> mount_of(const fs::path& real) {
   struct statx about {};
-  if (statx(AT_FDCWD, real.c_str(), 0, STATX_MNT_ID, &about) != 0) throw_errno("cannot look at " + real.string());
+  if (statx(AT_FDCWD, real.c_str(), 0, STATX_MNT_ID, &about) != 0)
+    throw_errno("cannot look at " + real.string());
   // Linux has told since 5.8.
   const bool has_id = (about.stx_mask & STATX_MNT_ID) != 0;
   std::optional<Mount> found;
   for (Mount& each : mounted()) {
-    if (has_id ? std::cmp_equal(each.id, about.stx_mnt_id) : is_within(real, each.point) && (!found || is_within(each.point, found->point)))
+    if (has_id ? std::cmp_equal(each.id, about.stx_mnt_id)
+               : is_within(real, each.point) && (!found || is_within(each.point, found->point)))
       found = std::move(each);
   }
   return found;

@@ -17,7 +17,8 @@ struct Mount {
 
 /// The one that has this path, which has no links in it. Absent if it is out of sight, as under `chroot`.
 std::optional<Mount> mount_of(const std::filesystem::path& real);
-/// The place at or above a folder where /etc/fstab has a disk that is not mounted now. Empty if there is none.
+/// The place at or above a folder where /etc/fstab has a disk that is not mounted now. Empty if there is
+/// none.
 std::filesystem::path missing_mount_above(const std::filesystem::path& folder);
 
 }  // namespace meshtime

@@ -57,7 +57,7 @@ void set_retention(const Archive& archive, const std::optional<Retention>& reten
   }
 }
 
-void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment) {
+bool give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment) try {
   std::map<std::string, Moment> standing = read_word(archive.path(), word, {});
   standing[segment.name().text()] = speaker == Speaker::outlet ? Moment::now() : Moment{date_now()};
   std::string text;
@@ -67,14 +67,35 @@ void give_word(const Archive& archive, Word word, Speaker speaker, const archive
     // A word that is lost or garbled only lapses early, and most often this needs no room.
     overwrite_file(file_of(archive.path(), word), bytes_of(text));
   } catch (const std::runtime_error&) {
-    archive::publish_with_reserve(archive.store().folder(), file_of(archive.path(), word), bytes_of(text));
+    archive::publish_note(file_of(archive.path(), word), bytes_of(text));
   }
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 std::set<std::string> standing_word(const fs::path& archive, Word word, std::chrono::seconds longer) {
   std::set<std::string> names;
   for (const auto& [name, given] : read_word(archive, word, longer)) names.insert(name);
   return names;
+}
+
+void retire_released(const fs::path& archive, std::chrono::days age,
+                     const std::function<std::set<std::string>()>& released, const std::function<void()>& step) {
+  constexpr std::chrono::seconds kLockPatience(2);
+  const std::set<std::string> names = released();
+  if (std::ranges::none_of(names, [&](const std::string& name) {
+        return fs::exists(archive / kSegmentsFolder / (name + archive::kDataEnding));
+      }))
+    return;
+  const auto require_standing = [&](const archive::Segment& segment) {
+    if (!released().contains(segment.name().text())) throw std::runtime_error("a mirror's word has lapsed meanwhile");
+  };
+  retire(Archive(archive, nullptr, {archive::OnDamage::refuse, kLockPatience}),
+         {.age = age,
+          .secure = require_standing,
+          .is_meant = [&](const archive::Segment& each) { return names.contains(each.name().text()); },
+          .step = step});
 }
 
 }  // namespace meshtime::inquiry

@@ -25,9 +25,14 @@ enum class Speaker : std::uint8_t {
   collector,  ///< It may be on another, so only dates can be compared.
 };
 
-void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment);
+/// False if the disk takes not even that.
+bool give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment);
 /// The segments for which it holds, and will for that much longer. `archive` is its folder.
 std::set<std::string> standing_word(const std::filesystem::path& archive, Word word,
                                     std::chrono::seconds longer = {});
+/// Retires those of the old segments that are named, for as long as they are. It needs no `Archive`, as none
+/// can be opened for adding while the disk is full.
+void retire_released(const std::filesystem::path& archive, std::chrono::days age,
+                     const std::function<std::set<std::string>()>& released, const std::function<void()>& step = [] {});
 
 }  // namespace meshtime::inquiry
