@@ -22,6 +22,7 @@ An operator confirms each archive or shelf once, and that holds for one folder o
 | let a confirmed folder cover all below it | Not built. A mount point may be among them |
 | let a confirmation end the wait for the key's earlier archive, as in 0.7 | Built first. But now every trial is told to confirm, and would then empty the gateway. It takes the same path, or a second confirmation. An earlier archive that is heard again is waited for again |
 | let only a confirmed successor end that wait | Built, and the drawn lives failed at their first restore: the new archive waited 30 days for its own forerunner |
+| give a restored archive a new rank among the mirrors | Built, and all four lives stalled: it was then later than an old trial, and waited for that. It takes the rank of the one before it at its path |
 | let a confirmation override `/etc/fstab`, as in 0.7 | The refusal would invite the very loss. The operator must mount the disk or take the line out |
 
 ## Cost

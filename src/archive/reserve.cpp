@@ -40,7 +40,7 @@ std::uint64_t room_of(const fs::path& spare) {
   return static_cast<std::uint64_t>(std::max(found.st_blocks * S_BLKSIZE, found.st_size));
 }
 
-/// An empty file, with its blocks past its end. Where that cannot be had it is full, and emptied for use.
+/// An empty file, with its blocks past its end. Where that cannot be had it is full, and written over.
 void make_spare(const fs::path& spare, std::uint64_t bytes) {
   const Draft draft(spare.parent_path() / "draft");
   DraftFile(draft.path(), {}, Publish::new_secret).publish();
@@ -66,6 +66,19 @@ fs::path spare_for(const fs::path& folder, std::uint64_t bytes) {
   }
   const auto fitting = spares.lower_bound(bytes);
   return spares.empty() ? fs::path() : (fitting == spares.end() ? std::prev(fitting) : fitting)->second;
+}
+
+/// Room that a spare of noise gave back might go to somebody else, so its new bytes are made elsewhere.
+bool write_over(const fs::path& noise, const std::function<void(const fs::path&)>& fill) try {
+  const Draft scratch(fs::temp_directory_path() / "meshtime-draft");
+  publish_file(scratch.path(), {}, Publish::new_secret);
+  fill(scratch.path());
+  const MappedFile made = map_file(scratch.path(), SIZE_MAX);
+  write_at(Descriptor(open(noise.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW)), noise, made.bytes, 0);
+  fs::resize_file(noise, made.bytes.size());
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 }  // namespace
@@ -98,8 +111,10 @@ void write_with_reserve(const fs::path& folder, const fs::path& file, std::uint6
                             ? file.parent_path() / "draft"
                             : file);
       spare.empty() ? publish_file(draft.path(), {}, Publish::new_secret) : fs::rename(spare, draft.path());
-      if (!fs::is_empty(draft.path())) fs::resize_file(draft.path(), 0);
-      fill(draft.path());
+      if (fs::is_empty(draft.path()) || !write_over(draft.path(), fill)) {
+        if (!fs::is_empty(draft.path())) fs::resize_file(draft.path(), 0);
+        fill(draft.path());
+      }
       sync_file(draft.path());
       return rename_durably(draft.path(), file);
     } catch (const std::runtime_error&) {

@@ -38,7 +38,7 @@ std::vector<Known> read_note(const std::filesystem::path& note) {
     Known next;
     if (!(words >> key >> next.id.place >> next.stored.count >> next.heard_s)) continue;
     // Version 0.7 noted what it was about to send, and not of which archive.
-    if (!(words >> next.stored.salt >> next.turn)) next.stored = {};
+    if (!(words >> next.stored.salt >> next.turn >> next.began_s)) next.stored = {};
     const Bytes bytes = from_hex(key).value_or(Bytes());
     next.id.key = Reader(bytes).array<sizeof(PublicKey)>();
     all.push_back(next);
@@ -93,10 +93,11 @@ bool Mirrors::hear(const Roster& roster, const MirrorId& mirror, archive::Cursor
     return std::exchange(itself->stored, stored).count > stored.count;
   }
   follow(roster);
-  Known now{mirror, stored, inquiry::date_now(), 0, roster.holder(mirror.key), true};
+  Known now{mirror, stored, inquiry::date_now(), 0, inquiry::date_now(), roster.holder(mirror.key), true};
   const auto earlier = std::ranges::find_if(all_, [&](const Known& each) { return is_same(each, now); });
   if (earlier != all_.end()) {
     now.turn = earlier->turn;
+    now.began_s = earlier->began_s;
     *earlier = now;
   } else {
     now.turn = std::max(archive::date_ns(), all_.empty() ? 0 : all_.back().turn + 1);
@@ -110,8 +111,8 @@ void Mirrors::save() try {
   std::unique_lock lock(mutex_);
   std::string text;
   for (const Known& each : all_) {
-    text += fmt::format("{} {} {} {} {} {}\n", to_hex(each.id.key), each.id.place, each.stored.count,
-                        each.heard_s, each.stored.salt, each.turn);
+    text += fmt::format("{} {} {} {} {} {} {}\n", to_hex(each.id.key), each.id.place, each.stored.count,
+                        each.heard_s, each.stored.salt, each.turn, each.began_s);
   }
   lock.unlock();
   for (const std::filesystem::path& note : notes_) {
@@ -142,11 +143,19 @@ std::optional<Senior> Mirrors::slowest_senior(const archive::Snapshot& files, co
       now_s + 1 -
       static_cast<std::int64_t>((keeper.found_ns - std::min(keeper.confirmed_ns, keeper.found_ns)) / kSecond);
   const auto itself = std::ranges::find_if(all_, [&](const Known& each) { return is_same(each, own); });
-  const std::int64_t began_s = itself == all_.end() ? now_s : static_cast<std::int64_t>(itself->turn / kSecond);
+  const std::int64_t began_s = itself == all_.end() ? now_s : itself->began_s;
+  const auto is_forerunner = [&](const Known& each) {
+    return has_same_key(each, own) && std::ranges::any_of(forerunners, [&](std::uint64_t line) { return (line | kOwnPlace) == (each.id.place | kOwnPlace); });
+  };
+  // One that is restored or moved to a new disk keeps its rank.
+  if (const auto first = std::ranges::find_if(all_, is_forerunner); itself != all_.end() && first < itself) {
+    itself->turn = std::min(itself->turn, first->turn + 1);
+    std::ranges::stable_sort(all_, {}, &Known::turn);
+  }
   const bool is_confirmed = keeper.trust == archive::Trust::confirmed;
   // One that has been heard since then is still in use.
   const auto is_succeeded = [&](const Known& each) {
-    if (std::ranges::any_of(forerunners, [&](std::uint64_t line) { return (line | kOwnPlace) == (each.id.place | kOwnPlace); }))
+    if (is_forerunner(each))
       return each.heard_s <= std::max(began_s, is_confirmed ? confirmed_s : 0);
     // A trial may be confirmed once, as that is what its refusal asks for.
     return is_confirmed && keeper.is_confirmed_again && each.heard_s <= confirmed_s;

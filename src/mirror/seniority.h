@@ -44,6 +44,7 @@ class Mirrors {
     archive::Cursor stored;
     std::int64_t heard_s = 0;
     std::uint64_t turn = 0;  ///< Later ones have more, but those of earlier versions have none.
+    std::int64_t began_s = 0;
     std::optional<DeviceId> collector;
     bool is_heard = false;  ///< Since this start.
   };

@@ -62,7 +62,7 @@ class Life:
 
     def mirror(self, archive: Path, key: Path, *more: object) -> bool:
         done = run(*self.words(archive, key, *more))
-        self.log.append(f"   {archive.name} {done.returncode} {done.stdout[:400]!r} {done.stderr!r}")
+        self.log.append(f"   {archive.name} {done.returncode} {done.stdout[:700]!r} {done.stderr!r}")
         return done.returncode == 0
 
     def relieve(self) -> bool:
@@ -106,6 +106,10 @@ class Life:
         self.is_emptied()
         if self.disk:
             must("mount", "--bind", self.disk, self.point)
+        # What lay hidden has been heard again, so the gateway may ask which of the two is meant.
+        self.relieve()
+        if "on it again" in self.log[-1]:
+            must(COMMAND, "segments", "confirm", self.archive)
 
     def office_off(self) -> None:
         self.relieve()
