@@ -145,7 +145,9 @@ std::optional<Senior> Mirrors::slowest_senior(const archive::Snapshot& files, co
   const auto itself = std::ranges::find_if(all_, [&](const Known& each) { return is_same(each, own); });
   const std::int64_t began_s = itself == all_.end() ? now_s : itself->began_s;
   const auto is_forerunner = [&](const Known& each) {
-    return has_same_key(each, own) && std::ranges::any_of(forerunners, [&](std::uint64_t line) { return (line | kOwnPlace) == (each.id.place | kOwnPlace); });
+    return has_same_key(each, own) && std::ranges::any_of(forerunners, [&](std::uint64_t line) {
+             return (line | kOwnPlace) == (each.id.place | kOwnPlace);
+           });
   };
   // One that is restored or moved to a new disk keeps its rank.
   if (const auto first = std::ranges::find_if(all_, is_forerunner); itself != all_.end() && first < itself) {
@@ -155,8 +157,7 @@ std::optional<Senior> Mirrors::slowest_senior(const archive::Snapshot& files, co
   const bool is_confirmed = keeper.trust == archive::Trust::confirmed;
   // One that has been heard since then is still in use.
   const auto is_succeeded = [&](const Known& each) {
-    if (is_forerunner(each))
-      return each.heard_s <= std::max(began_s, is_confirmed ? confirmed_s : 0);
+    if (is_forerunner(each)) return each.heard_s <= std::max(began_s, is_confirmed ? confirmed_s : 0);
     // A trial may be confirmed once, as that is what its refusal asks for.
     return is_confirmed && keeper.is_confirmed_again && each.heard_s <= confirmed_s;
   };

@@ -15,7 +15,7 @@ from random import Random
 from typing import Any
 
 from case import HERE, MISHAPS, check_bundle, cut_short, rows_of
-from mine import BUILD, FolderTest, confirmed, must, run, text
+from mine import BUILD, FolderTest, must, run, text
 from segments import Item, drop, items_in, read_rows, spoil, write_rows
 
 SEEDS = range(*map(int, os.environ.get("MESHTIME_SEEDS", "1:3").split(":")))
@@ -52,6 +52,10 @@ class Rig(FolderTest):
 
     def place(self, name: str) -> Path:
         shutil.rmtree(path := self.folder / name, ignore_errors=True)
+        return path
+
+    def shelf(self, name: str) -> Path:
+        text("segments", "confirm", path := self.place(name))
         return path
 
     def said(self, *words: object, cache: str | None = "cache") -> tuple[int, str, str]:
@@ -294,7 +298,7 @@ class Upkeep(Rig):
 
 class Retirement(Rig):
     def test_what_is_retired_is_named_for_its_own_time_alone_and_comes_back_whole(self) -> None:
-        archive, shelf = self.place("retiring"), self.place("shelf")
+        archive, shelf = self.place("retiring"), self.shelf("shelf")
         steps = self.steps(Random(0))
         self.add(archive, steps[0])
         for later in ("5", "10"):
@@ -303,7 +307,7 @@ class Retirement(Rig):
         root, before = self.ask("seal", archive)["root"], self.alike("audit", archive)
         early, late = (("timeline", archive, "--from", clock(at), "--to", clock(at + 20)) for at in (30, 800))
         answers = self.alike(*early), self.said(*late)[:2]
-        self.assertEqual(self.ask("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)["segments"], 1)
+        self.assertEqual(self.ask("segments", "retire", archive, shelf, "--keep-days", 0)["segments"], 1)
         for cache in ("cache", "fresh", None):
             self.assertNotRegex(self.said("audit", archive, "--root", root, cache=cache)[1], LOSS)
             self.assertIn("in a retired segment", self.said(*early, cache=cache)[2])
@@ -345,8 +349,8 @@ class Retirement(Rig):
                     if random.random() < 0.4:
                         self.ask("seal", archive, cache=random.choice(("cache", None)))
                     if random.random() < 0.6:
-                        shelves.append(self.place(f"shelf{step}"))
-                        self.ask("segments", "retire", archive, confirmed(shelves[-1]), "--keep-days", 0)
+                        shelves.append(self.shelf(f"shelf{step}"))
+                        self.ask("segments", "retire", archive, shelves[-1], "--keep-days", 0)
                     self.add(archive, items)
                     if shelves and random.random() < 0.3:
                         text("segments", "attach", archive, shelves.pop(random.randrange(len(shelves))))
@@ -361,7 +365,7 @@ class Retirement(Rig):
     def test_no_edit_of_what_a_retired_segment_leaves_hides_its_stamps(self) -> None:
         archive = Path(shutil.copytree(self.whole, self.place("edited")))
         self.ask("seal", archive)
-        self.ask("segments", "retire", archive, confirmed(self.place("shelf")), "--keep-days", 0)
+        self.ask("segments", "retire", archive, self.shelf("shelf"), "--keep-days", 0)
         [left], question = archive.glob("segments/*.retired"), ("timeline", archive, "--from", clock(450), "--to",
                                                                 clock(460))
         self.assertNotRegex(self.said("audit", archive, cache=None)[1], LOSS)
@@ -376,21 +380,21 @@ class Retirement(Rig):
         self.assertIn("they are in a retired segment", self.alike(*question))
 
     def test_what_is_retired_is_not_collected_again_and_is_no_new_event_if_it_is(self) -> None:
-        archive, shelf = self.place("again"), self.place("shelf")
+        archive, shelf = self.place("again"), self.shelf("shelf")
         self.ask("collect", archive, self.whole)
         events = text("events", archive)
-        self.ask("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
+        self.ask("segments", "retire", archive, shelf, "--keep-days", 0)
         self.assertEqual(self.ask("collect", archive, self.whole)["new_records"], 0)
         self.assertGreater(self.ask("collect", archive, self.folder / "mine/devices")["new_records"], 1000)
         self.ask("segments", "attach", archive, shelf)
         self.assertEqual(text("events", archive), events)
 
     def test_no_kill_or_full_disk_in_retiring_or_attaching_hides_anything(self) -> None:
-        archive, shelf = Path(shutil.copytree(self.whole, self.place("moving"))), self.place("moved")
+        archive, shelf = Path(shutil.copytree(self.whole, self.place("moving"))), self.shelf("moved")
         question = ("timeline", archive, "--from", clock(100), "--to", clock(110))
         whole = self.said(*question)
         for how, calls in MISHAPS:
-            for move in (("retire", archive, confirmed(shelf), "--keep-days", 0), ("attach", archive, shelf)):
+            for move in (("retire", archive, shelf, "--keep-days", 0), ("attach", archive, shelf)):
                 for call in itertools.count(1):
                     failed = cut_short(call ** 3 if "write" in calls else call, "segments", *move, how=how, calls=calls)
                     said = self.said(*question)

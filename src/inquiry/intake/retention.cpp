@@ -81,7 +81,8 @@ std::set<std::string> standing_word(const fs::path& archive, Word word, std::chr
 }
 
 void retire_released(const fs::path& archive, std::chrono::days age,
-                     const std::function<std::set<std::string>()>& released, const std::function<void()>& step) {
+                     const std::function<std::set<std::string>()>& released,
+                     const std::function<void()>& step) {
   constexpr std::chrono::seconds kLockPatience(2);
   const std::set<std::string> names = released();
   if (std::ranges::none_of(names, [&](const std::string& name) {
@@ -89,7 +90,8 @@ void retire_released(const fs::path& archive, std::chrono::days age,
       }))
     return;
   const auto require_standing = [&](const archive::Segment& segment) {
-    if (!released().contains(segment.name().text())) throw std::runtime_error("a mirror's word has lapsed meanwhile");
+    if (!released().contains(segment.name().text()))
+      throw std::runtime_error("a mirror's word has lapsed meanwhile");
   };
   retire(Archive(archive, nullptr, {archive::OnDamage::refuse, kLockPatience}),
          {.age = age,
