@@ -23,6 +23,7 @@ An operator confirms each archive or shelf once, and that holds for one folder o
 | let a confirmation end the wait for the key's earlier archive, as in 0.7 | Built first. But now every trial is told to confirm, and would then empty the gateway. It takes the same path, or a second confirmation. An earlier archive that is heard again is waited for again |
 | let only a confirmed successor end that wait | Built, and the drawn lives failed at their first restore: the new archive waited 30 days for its own forerunner |
 | give a restored archive a new rank among the mirrors | Built, and all four lives stalled: it was then later than an old trial, and waited for that. It takes the rank of the one before it at its path |
+| count whatever archive a mirror fills | Built, and two lives of four stalled: after one start without its disk, the hidden archive was waited for. It could as well have been credited for the true one. A mirror whose host knows better now says so |
 | let a confirmation override `/etc/fstab`, as in 0.7 | The refusal would invite the very loss. The operator must mount the disk or take the line out |
 
 ## Cost

@@ -134,7 +134,14 @@ std::string Keepers::admit(const Keeper& keeper, const fs::path& giver, const st
 std::string Keepers::vouch_for(const Keeper& keeper) {
   if (!keeper.fault.empty()) return keeper.fault;
   const std::vector<Keeper> known = known_in(kOnlyScope);
-  if (is_replaced(keeper, known, entry_for(keeper, known))) return std::string(kReplaced) + kConfirmAgain;
+  // One key may serve several jobs, so a keeper on another disk says nothing of this one.
+  Keeper alone = keeper;
+  alone.may_be_on_root = false;
+  const auto entry = entry_for(keeper, known);
+  const auto hides_it = [&](const Keeper& other) { return gives_way_to(keeper, other); };
+  if (entry == known.end() && keeper.trust != Trust::confirmed ? std::ranges::any_of(known, hides_it)
+                                                               : is_replaced(alone, known, entry))
+    return std::string(kReplaced) + kConfirmAgain;
   if (keeper.trust == Trust::confirmed) remember(keeper, kOnlyScope);
   return {};
 }

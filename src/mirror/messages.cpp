@@ -21,6 +21,7 @@ constexpr unsigned kWantsTries = 16;
 constexpr unsigned kNamesKeeper = 32;
 constexpr unsigned kPlacesKeeper = 64;
 constexpr unsigned kTellsStored = 128;
+constexpr unsigned kIsStray = 256;
 constexpr std::size_t kMostWordsBytes = 500;
 
 Writer start(const archive::Cursor& cursor, unsigned flags) {
@@ -48,11 +49,11 @@ void require_sound(const Reader& in) {
 }  // namespace
 
 Bytes encode(const Ask& ask) {
-  Writer out =
-      start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
-                           (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0) |
-                           (ask.wants_tries ? kWantsTries : 0) |
-                           (ask.keeper ? kNamesKeeper | kPlacesKeeper : 0) | (ask.stored ? kTellsStored : 0));
+  Writer out = start(ask.after, (ask.waits ? kWaits : 0) | (ask.relieves ? kRelieves : 0) |
+                                    (ask.holds_retired ? kHoldsRetired : 0) | (ask.proves ? kProves : 0) |
+                                    (ask.wants_tries ? kWantsTries : 0) |
+                                    (ask.keeper ? kNamesKeeper | kPlacesKeeper : 0) |
+                                    (ask.stored ? kTellsStored : 0) | (ask.is_stray ? kIsStray : 0));
   out.varint(ask.roster_version);
   out.raw(ask.roster_head);
   if (ask.proves) {
@@ -77,6 +78,7 @@ Ask decode_ask(ByteView bytes) {
   ask.waits = (flags & kWaits) != 0;
   ask.relieves = (flags & kRelieves) != 0;
   ask.holds_retired = (flags & kHoldsRetired) != 0;
+  ask.is_stray = (flags & kIsStray) != 0;
   ask.wants_tries = (flags & kWantsTries) != 0;
   ask.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   ask.roster_head = in.array<sizeof(Digest)>();

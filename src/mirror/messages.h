@@ -32,6 +32,8 @@ struct Ask {
   std::optional<archive::Keeper> keeper;  ///< In a relief. Version 0.6 did not say.
   /// All before it is on the mirror's disk. It lags `after` while there are gaps. Version 0.7 did not say.
   std::optional<archive::Cursor> stored;
+  bool is_stray =
+      false;  ///< Its host knows that this is not the archive that is meant, so that counts for nothing.
 };
 
 struct Haul {

@@ -192,6 +192,7 @@ class Line {
     Reliever reliever(depot_, channel, *gateway, plan_);
     std::string addresses;
     bool knows_keepers = false;
+    const bool is_stray = !depot_.objection_to(depot_.keeper(), plan_.key_file).empty();
     const auto ask = [&](archive::Cursor after, bool waits, bool wants_tries) {
       const RosterPtr roster = depot_.roster();
       return exchange(channel, {.after = after,
@@ -200,7 +201,8 @@ class Line {
                                 .waits = waits,
                                 .place = depot_.place(),
                                 .wants_tries = wants_tries,
-                                .stored = reading.stored()});
+                                .stored = reading.stored(),
+                                .is_stray = is_stray});
     };
     const auto read = [&](archive::Cursor after, bool waits, bool is_for_a_gap) {
       Haul haul = ask(after, waits, !is_for_a_gap);

@@ -127,7 +127,7 @@ class Session {
   Haul answer(const Ask& ask) {
     // A question with no roster is only for that.
     const bool is_for_news = ask.roster_version > 0 && !ask.relieves;
-    if (is_for_news) known_.hear(*roster_, {channel_.peer(), ask.place}, ask.stored.value_or(ask.after));
+    if (is_for_news) known_.hear(*roster_, channel_.peer(), ask);
     if (!archive_) archive_ = std::make_unique<inquiry::Archive>(outlet_.archive, device_.roster);
     archive_->refresh();
     for (const HostTime until = host_now() + kLongestWait;

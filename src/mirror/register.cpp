@@ -41,8 +41,12 @@ std::uint64_t Register::save_soon() {
   return ++wanted_;
 }
 
-void Register::hear(const Roster& roster, const MirrorId& mirror, archive::Cursor stored) {
-  if (!mirrors_.hear(roster, mirror, stored)) return;
+void Register::hear(const Roster& roster, const PublicKey& key, const Ask& ask) {
+  // A stray one only keeps a place for the archive that is meant.
+  if (ask.is_stray && mirrors_.knows(key)) return;
+  if (!mirrors_.hear(roster, {key, ask.place},
+                     ask.is_stray ? archive::Cursor{} : ask.stored.value_or(ask.after)))
+    return;
   const std::uint64_t wanted = save_soon();
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, kWaitForSave, [&] { return saved_ >= wanted; });

@@ -18,7 +18,7 @@ class Register {
   Register(const std::filesystem::path& folder, const std::filesystem::path& archive);
 
   /// See `Mirrors::hear`.
-  void hear(const Roster& roster, const MirrorId& mirror, archive::Cursor stored);
+  void hear(const Roster& roster, const PublicKey& key, const Ask& ask);
   /// Returns a number that `saved_` will reach.
   std::uint64_t save_soon();
   /// Why nothing may be given up to that mirror. Empty if it may. `key` is a collector's in the roster.

@@ -106,6 +106,11 @@ bool Mirrors::hear(const Roster& roster, const MirrorId& mirror, archive::Cursor
   return true;
 }
 
+bool Mirrors::knows(const PublicKey& key) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(all_, [&](const Known& each) { return each.id.key == key; });
+}
+
 void Mirrors::save() try {
   load();
   std::unique_lock lock(mutex_);

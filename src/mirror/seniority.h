@@ -30,6 +30,7 @@ class Mirrors {
   /// It has stored all that came before the cursor. True if that must be saved before it is answered, as the
   /// notes know nothing of it, or too much. It waits for no disk.
   bool hear(const Roster& roster, const MirrorId& mirror, archive::Cursor stored);
+  [[nodiscard]] bool knows(const PublicKey& key);
   /// Brings each note up to date, if its disk allows. For one thread. It throws nothing.
   void save();
   /// Of the mirrors in service that began before this one, that which is furthest behind in these files.

@@ -63,7 +63,7 @@ void GatewayService::follow_roster() {
     writer_ =
         std::make_unique<ArchiveWriter>(config_.archive, config_.note, *port_, platform_, nullptr, keep);
   }
-  bar_ended_gateways();
+  port_->device().bar_gateways(port_->known_rosters().barred_gateways(), platform_.now());
   look_at_ = host_now() + kRetryPeriod;
   const auto keep_trying = [this](Trouble& trouble, void (GatewayService::*step)()) {
     try {
@@ -78,14 +78,6 @@ void GatewayService::follow_roster() {
   };
   if (config_.listen && !cable_) keep_trying(trouble_, &GatewayService::open_cable);
   if (config_.collector_key) keep_trying(collector_trouble_, &GatewayService::renew_collector);
-}
-
-void GatewayService::bar_ended_gateways() {
-  const KnownRosters& known = port_->known_rosters();
-  std::vector<PublicKey> keys;
-  for (DeviceId device = 0; !known.is_only_held() && device < port_->roster().size(); ++device)
-    std::ranges::copy(known.barred(device, &RosterEntry::gateway), std::back_inserter(keys));
-  port_->device().bar_gateways(keys, platform_.now());
 }
 
 void GatewayService::open_cable() {

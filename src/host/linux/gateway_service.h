@@ -27,7 +27,6 @@ class GatewayService final : public Service {
  private:
   [[nodiscard]] bool is_behind() const;
   void follow_roster();
-  void bar_ended_gateways();
   // These throw std::runtime_error.
   void open_cable();
   void renew_collector();

@@ -50,6 +50,22 @@ std::vector<PublicKey> KnownRosters::barred(DeviceId device, bool RosterEntry::*
   return keys;
 }
 
+std::vector<PublicKey> KnownRosters::barred_gateways() const {
+  std::vector<PublicKey> keys;
+  if (is_only_held()) return keys;
+  for (DeviceId device = 0; device < held_->size(); ++device)
+    std::ranges::copy(barred(device, &RosterEntry::gateway), std::back_inserter(keys));
+  // Such a one can still show the update that enrolled it.
+  const Roster& roster = *newest();
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    if (!roster.entry(device).value_or(RosterEntry{}).gateway) continue;
+    for (const KeyTerm& term : roster.keys(device)) {
+      if (term.ended && !admit(term.key, &RosterEntry::gateway)) keys.push_back(term.key);
+    }
+  }
+  return keys;
+}
+
 Bytes KnownRosters::encode() const {
   const RosterPtr& first = newest();
   Writer out;

@@ -28,6 +28,8 @@ class KnownRosters {
   [[nodiscard]] std::optional<DeviceId> admit(const PublicKey& key, bool RosterEntry::*role) const;
   /// The keys with which the device's own roster lets that number act in the role, and `admit` does not.
   [[nodiscard]] std::vector<PublicKey> barred(DeviceId device, bool RosterEntry::*role) const;
+  /// The same for all gateways, and for those that only another roster has had.
+  [[nodiscard]] std::vector<PublicKey> barred_gateways() const;
 
   /// `newest` comes first.
   [[nodiscard]] Bytes encode() const;

@@ -41,6 +41,15 @@ TEST_F(Rosters, EndAKeyThatAnotherBranchHasEnded) {
   }
 }
 
+TEST_F(Rosters, BarAGatewayThatTheDeviceNeverKnew) {
+  const RosterPtr with = authority.enrol(*mine.roster, {{{.key = key, .gateway = true}}});
+  KnownRosters known(mine.roster);
+  known.learn(with);
+  EXPECT_TRUE(known.barred_gateways().empty());
+  known.learn(authority.revoke(*with, {{6}}));
+  EXPECT_EQ(known.barred_gateways(), std::vector{key});
+}
+
 TEST_F(Rosters, AreNeverReadFromChangedBytes) {
   const Bytes sound = KnownRosters(revoked).encode();
   for (std::size_t at = 0; at < sound.size(); at += 7) {

@@ -32,7 +32,8 @@ std::set<std::string> standing_word(const std::filesystem::path& archive, Word w
                                     std::chrono::seconds longer = {});
 /// Retires those of the old segments that are named, for as long as they are. It needs no `Archive`, as none
 /// can be opened for adding while the disk is full.
-void retire_released(const std::filesystem::path& archive, std::chrono::days age,
-                     const std::function<std::set<std::string>()>& released, const std::function<void()>& step = [] {});
+void retire_released(
+    const std::filesystem::path& archive, std::chrono::days age,
+    const std::function<std::set<std::string>()>& released, const std::function<void()>& step = [] {});
 
 }  // namespace meshtime::inquiry

@@ -106,10 +106,6 @@ class Life:
         self.is_emptied()
         if self.disk:
             must("mount", "--bind", self.disk, self.point)
-        # What lay hidden has been heard again, so the gateway may ask which of the two is meant.
-        self.relieve()
-        if "on it again" in self.log[-1]:
-            must(COMMAND, "segments", "confirm", self.archive)
 
     def office_off(self) -> None:
         self.relieve()
