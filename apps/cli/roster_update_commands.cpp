@@ -75,7 +75,7 @@ void add_roster_update_commands(Commands& commands) {
                       "Rate what the worst device's calendar does in a power cut",
                       {mine_parameter(),
                        {"KIND", Parameter::required, "battery (it runs on), saved (it stands still) or none"},
-                       {"--tick-ms", Parameter::optional, "The coarsest calendar's resolution", "1000"}},
+                       {"--tick-ms", Parameter::optional, "The coarsest calendar's resolution, plus the most that it steps, if that is known", "1000"}},
                       run_calendar});
   commands.push_back(
       {"roster spare",

@@ -1,6 +1,6 @@
 # T443: A chip that steps in a blackout
 
-Found by an independent tester of suspected faults (a model).
+Fixed: by default a chip may have stepped by a whole tick. Found by an independent tester of suspected faults (a model).
 
 ## How it showed
 
@@ -12,12 +12,16 @@ A blackout is timed by the edge of the tick, with 8 ms allowed for a step. A lon
 
 ## Fix
 
-Partly fixed: a rated tick that is longer than the chip's allows for steps of the difference. At the default it is open, and no rule can close it but one.
-A chip that steps by 250 ms in a blackout of 10 s reads, ever after, just as a steady one does after 10.25 s. So the answer must hold both, for any step up to a tick.
-That is a second of doubt after every short blackout with no feed, which takes an hour to close. No real chip is known to step so far.
+A chip that steps by 250 ms in a blackout of 10 s reads, ever after, just as a steady one does after 10.25 s. So the answer must hold both, for any step that the rating allows. It now does. An operator who knows the step adds that to the rated tick, which 0.7 already took to mean so.
 
-That rule was then built, as [a patch](../../../experiments/time/steps-of-a-tick.patch) to commit `3ab60a09`. The case passed, once. But `time/blackout_of_an_hour_stays_wide.py` was ±187 ms after eight minutes, where it is owed 200 µs. Every real mine would pay that, so it was not kept.
+That needs no new field, and it makes the rosters of 0.7 safe too. A default of two seconds would have left those as they were. The price is that a tick of 1,008 ms allows for less than one of 1,000, which a merge of two rosters must know.
+
+The rule was built once before, and not kept: `time/blackout_of_an_hour_stays_wide.py` was ±187 ms after eight minutes, and no real chip is known to step so far. But the rating allows it, and a default must be right for all that its rating allows.
+
+## Cost
+
+With no feed and no rated step, a blackout leaves over ±1 s, which takes hours to close. Group intervals are tight as before. Chips that are all set while off still cannot be told from a longer blackout.
 
 ## Test
 
-Open: `suspects/coarse_trim_shifts_the_time.py`
+`ChipCalendar.AChipMayStep*` and `suspects/coarse_trim_shifts_the_time.py`, whose step is now 900 ms.

@@ -13,7 +13,7 @@ namespace {
 constexpr MineRules linux_rules() {
   return {.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm, .wander_ppb_s = 100},
           .calendar = CalendarKind::battery,
-          .calendar_tick = kSecond};
+          .calendar_tick = kSecond + kTrimStep};
 }
 constexpr CalendarBase kChip{.name = 1, .tick = kSecond};
 

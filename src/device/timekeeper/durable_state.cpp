@@ -97,6 +97,14 @@ bool DurableState::is_worth_waiting(ByteView bytes, Nanos uptime) const {
   return saved.era == wanted_.era && has_instants(saved) && saved.calendar_lag && !saved.by_counter;
 }
 
+// A rated tick that is longer than the chip's own rates its steps, at the difference. Otherwise all that is
+// rated is that it keeps within a tick.
+Nanos DurableState::unseen_steps(int count) const {
+  const Nanos own = clocks_.calendar.tick;
+  if (own > 0 && calendar_tick() == own) return own;
+  return count * std::max(kTrimStep, own > 0 ? calendar_tick() - own : 0);
+}
+
 Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
   // The calendar was read to a tick at each of the two starts.
   if (!saved.calendar_lag || !calendar_zero_) return rules_.calendar_tick;
@@ -104,8 +112,8 @@ Nanos DurableState::place_by_edge(Saved& saved, Counter now) const {
   const Nanos later = *saved.calendar_lag / 2 - (zero.middle() - *calendar_zero_);
   if (saved.recall && saved.recall->at) saved.recall->at = *saved.recall->at + later;
   if (saved.undertaking && saved.undertaking->at) saved.undertaking->at = *saved.undertaking->at + later;
-  const Nanos unseen = trim_step() + drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
-  return *saved.calendar_lag / 2 + zero.half_width() + (clocks_.calendar.one_crystal ? 0 : 2 * unseen);
+  const Nanos unseen = unseen_steps(2) + 2 * drift(kEdgeLasts, 2 * rules_.ratings.offset_ppb);
+  return *saved.calendar_lag / 2 + zero.half_width() + (clocks_.calendar.one_crystal ? 0 : unseen);
 }
 
 void DurableState::allow_for_carrier(Saved& saved, Counter now) {
@@ -115,7 +123,7 @@ void DurableState::allow_for_carrier(Saved& saved, Counter now) {
   if (chip && calendar_zero_ && undertaking && undertaking->at && undertaking->narrow_ppb) {
     const Interval<CalendarTime> zero = edge_.zero(now);
     by_course = chip->carry(*undertaking, chip->zero.middle().ns - (zero.middle() - *calendar_zero_),
-                            chip->zero.half_width() + zero.half_width() + trim_step() + saved.chips_differ,
+                            chip->zero.half_width() + zero.half_width() + unseen_steps(1) + saved.chips_differ,
                             now, rules_);
   }
   Nanos doubt = saved.by_counter ? 0 : place_by_edge(saved, now) + saved.chips_differ;

@@ -22,10 +22,10 @@ struct FeedSource {
   [[nodiscard]] constexpr bool has(std::uint32_t name) const {
     return name != 0 && (name == server || name == upstream || std::ranges::count(aliases, name) > 0);
   }
-  /// A receiver that one anchor names may be that of any server whose anchor names none.
+  /// A server whose receiver is not named may have any other's. Nothing that it says can show otherwise.
   [[nodiscard]] constexpr bool meets(const FeedSource& other) const {
     return has(other.server) || has(other.upstream) || other.has(server) || other.has(upstream) ||
-           (receiver != 0 && receiver == other.receiver) || (receiver == 0) != (other.receiver == 0);
+           receiver == other.receiver || receiver == 0 || other.receiver == 0;
   }
 };
 

@@ -61,7 +61,7 @@ TEST(Pause, IsShownToAMineThatHasUtcButNoTimeYetAfterABlackout) {
     TestRoom room(5, 2, seed, rules);
     room.feed_gap_s = 2;
     for (const DeviceId anchor : {0U, 1U}) {
-      room.nodes[anchor].feed_source = {anchor + 1};
+      room.nodes[anchor].feed_source = {anchor + 1, 0, anchor + 1};
       room.nodes[anchor].feed_error = 50 * kMicrosecond;
     }
     room.run(70 * kSecond);

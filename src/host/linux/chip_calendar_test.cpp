@@ -10,7 +10,9 @@
 namespace meshtime {
 namespace {
 
-constexpr MineRules kRules{.ratings = {.offset_ppb = 200 * kPpm}, .calendar = CalendarKind::battery};
+constexpr MineRules kRules{.ratings = {.offset_ppb = 200 * kPpm},
+                           .calendar = CalendarKind::battery,
+                           .calendar_tick = kSecond + kTrimStep};
 constexpr Nanos kToday = 1'800'000'000 * kSecond;
 constexpr Nanos kYear2000 = 946'684'800 * kSecond;
 constexpr Nanos kLag = 12 * kMillisecond;
@@ -284,6 +286,30 @@ TEST(ChipCalendar, AChipThatReadsBehindAndComesBackHasNotLeapt) {
       EXPECT_FALSE(calendar.take_leap()) << behind << " after " << second;
     }
   }
+}
+
+TEST(ChipCalendar, AChipMayStepByATickInABlackoutUnlessItsStepsAreRated) {
+  const auto recalled_after = [](Nanos rated_tick, Nanos step) {
+    MineRules rules = kRules;
+    rules.calendar_tick = rated_tick;
+    Bytes disk;
+    std::optional<Mark> mark;
+    for (const std::uint64_t run : {1U, 2U}) {
+      const Nanos date = kToday + (run == 2 ? 10 * kSecond : 0);
+      const ChipReading chip{7, "", true, true, date + (run == 2 ? step : 0), RawTime{}, kMillisecond};
+      ChipCalendar calendar(rules, run, {{}, date, {chip}}, {});
+      DurableState durable(rules, {}, calendar.at({}), {calendar.base(), {run, 0}});
+      durable.time_edge(calendar.at({}), calendar.lag({}), {});
+      durable.restore(disk, {}, {});
+      mark = durable.carried();
+      durable.remember({Counter{}, {{kToday}, {kToday}}, {kToday}});
+      disk = durable.poll({}).value();
+    }
+    return mark.value().cone(Counter{}, rules.ratings);
+  };
+  for (const Nanos step : {-999 * kMillisecond, 250 * kMillisecond, 999 * kMillisecond})
+    EXPECT_TRUE(recalled_after(kSecond, step).contains({kToday + 10 * kSecond})) << step;
+  EXPECT_LT(recalled_after(kSecond + kTrimStep, 0).half_width(), 50 * kMillisecond);
 }
 
 TEST(ChipCalendar, AnUnratedChipShowsAPauseBetweenTwoStartsBeforeItIsSeenToRun) {

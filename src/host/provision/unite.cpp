@@ -251,7 +251,9 @@ class Union {
     if (rules == base_->rules() || rules == ours().rules()) return;
     if (ours().rules() != base_->rules()) {
       if (rules.calendar != ours().rules().calendar) rules.calendar = CalendarKind::none;
-      rules.calendar_tick = std::max(rules.calendar_tick, ours().rules().calendar_tick);
+      // A tick of just a second allows for a step of as much again.
+      rules.calendar_tick = std::ranges::max(rules.calendar_tick, ours().rules().calendar_tick, {},
+                                             [](Nanos tick) { return tick == kSecond ? 2 * tick : tick; });
       united_.disputed.emplace_back(
           "each branch has rated the calendars, and only what both allow is assumed");
     }

@@ -11,7 +11,7 @@ from pathlib import Path
 from rig import require
 from rig.hosts import CONTROL, Site, fit_chip
 
-STEP_MS = 8 if CONTROL else int(os.environ.get("STEP_MS", 250))
+STEP_MS = 8 if CONTROL else int(os.environ.get("STEP_MS", 900))
 
 
 def case(folder: Path) -> None:

@@ -17,7 +17,7 @@ def case(folder: Path) -> None:
     gain, passed, began = float(os.environ.get("PPM", 0)) / 1e6, 0.0, time.time()
     hide_chips()
     add_chip("rtc0", lambda: began + (time.time() + passed - began) * (1 + gain))
-    mine = Mine(folder, 5, reach=4, init=["--calendar", "battery"])
+    mine = Mine(folder, 5, reach=4, init=["--calendar", "battery", "--calendar-tick-ms", 1008])
     mine.settle()
     time.sleep(int(os.environ.get("RUN", 60)))
     if os.environ.get("STOP") == "1":

@@ -1,4 +1,4 @@
-"""A mine with the default ratings and battery calendars has a blackout of an hour, as its chips count it.
+"""A mine with the default ratings and battery calendars, whose steps are rated at 8 ms, has a blackout of an hour.
 
 Right: it is tight after about four minutes, and two more for the hour. This allows eight.
 With CONTROL=1, the oscillators are rated as in the lab's mines.
@@ -16,7 +16,7 @@ def case(folder: Path) -> None:
     hide_chips()
     add_chip("rtc0", lambda: time.time() + passed)
     ratings = ["--offset-ppm", 50, "--shock-ppm", 2, "--wander-ppb-s", 30] if CONTROL else []
-    mine = Mine(folder, 5, reach=4, init=["--calendar", "battery", *ratings])
+    mine = Mine(folder, 5, reach=4, init=["--calendar", "battery", "--calendar-tick-ms", 1008, *ratings])
     mine.settle()
     time.sleep(30)
     cut_power(mine)

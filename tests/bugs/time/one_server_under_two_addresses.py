@@ -1,6 +1,6 @@
 """One real chrony server has a receiver, which is a second fast, and two addresses. An anchor asks at each, every 16 s.
 
-Right: those are one feed, and anchor nothing. With CONTROL=1 they ask every second.
+Right: those are one feed whatever their names, and anchor nothing. With CONTROL=1 they ask every second.
 """
 
 import time
@@ -19,7 +19,8 @@ def case(folder: Path, polls_s: tuple[int, int] = (16, 16)) -> None:
     time.sleep(20)
     mine = Site(folder, 5, reach=4, anchors=[0, 1])
     for number, server in enumerate(ADDRESSES):
-        mine.settings[number]["anchor"] = {"ntp": server, "error_us": 100, "poll_s": 1 if CONTROL else polls_s[number]}
+        mine.settings[number]["anchor"] = {"ntp": server, "error_us": 100, "source": f"receiver {number}",
+                                           "poll_s": 1 if CONTROL else polls_s[number]}
     mine.start(0)
     time.sleep(8)
     mine.start()

@@ -1,7 +1,6 @@
 """Two anchors each have an NTP server of their own, but both of those follow one that is 5 s fast.
 
-Right: that anchors nothing, and `status` says why. With CONTROL=1 each follows another, whose receiver the settings
-name, and the mine is anchored.
+Right: that anchors nothing, and `status` says why. With CONTROL=1 each follows another, and the mine is anchored.
 """
 
 import time
@@ -18,8 +17,6 @@ def case(folder: Path) -> None:
         first.ahead_s = second.ahead_s = 5
         mine.feed(0, first)
         mine.feed(1, second)
-        for number in (0, 1) if CONTROL else ():
-            mine.settings[number]["anchor"]["source"] = f"receiver {number}"
         mine.settle()
         anchored = within(45, lambda: time.sleep(1) or mine.client(4).now().anchored)
         assert anchored or not CONTROL

@@ -18,7 +18,7 @@ def case(folder: Path) -> None:
     mine = Site(folder, 5, reach=4, anchors=[0, 1])
     for number, server in enumerate(ADDRESSES):
         with_receiver(folder, f"server{number}", 0, f"bindaddress {server}")
-        mine.settings[number]["anchor"] = {"ntp": server, "error_us": 100, "poll_s": 32}
+        mine.settings[number]["anchor"] = {"ntp": server, "error_us": 100, "poll_s": 32, "source": server}
     time.sleep(15)
     mine.start()
     began = time.monotonic()

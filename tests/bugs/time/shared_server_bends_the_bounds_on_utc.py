@@ -17,8 +17,6 @@ def case(folder: Path) -> None:
     with Ntpd(2, lambda _: None, 1) as first, Ntpd(2, lambda _: None, 2) as second:
         mine.feed(0, first)
         mine.feed(1, second)
-        for number in (0, 1):
-            mine.settings[number]["anchor"]["source"] = f"receiver {number}"
         mine.await_anchor()
         time.sleep(45)
         if not CONTROL:
