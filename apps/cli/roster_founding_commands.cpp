@@ -153,7 +153,8 @@ void add_roster_founding_commands(Commands& commands) {
       {"--frames-per-s", Parameter::optional, "Each device's budget of time frames", "2"},
       {"--calendar", Parameter::optional,
        "In a power cut the worst calendar runs on (battery), stands still (saved) or is lost (none)", "none"},
-      {"--calendar-tick-ms", Parameter::optional, "The coarsest calendar's resolution, plus the most that it steps, if that is known", "1000"}};
+      {"--calendar-tick-ms", Parameter::optional,
+       "The coarsest calendar's resolution, plus the most that it steps, if that is known", "1000"}};
   for (const RatingFlag& flag : kRatingFlags) init.push_back({flag.name, Parameter::optional, flag.help});
   init.push_back(
       {"--timed-frames", Parameter::flag, "Every radio can send at a stated reading of its counter"});

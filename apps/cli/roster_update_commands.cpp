@@ -71,12 +71,14 @@ void add_roster_update_commands(Commands& commands) {
                        {"DEVICE", Parameter::required, which},
                        {"KEY", Parameter::required, "The public key that `roster keygen --next` printed"}},
                       run_rotate});
-  commands.push_back({"roster calendar",
-                      "Rate what the worst device's calendar does in a power cut",
-                      {mine_parameter(),
-                       {"KIND", Parameter::required, "battery (it runs on), saved (it stands still) or none"},
-                       {"--tick-ms", Parameter::optional, "The coarsest calendar's resolution, plus the most that it steps, if that is known", "1000"}},
-                      run_calendar});
+  commands.push_back(
+      {"roster calendar",
+       "Rate what the worst device's calendar does in a power cut",
+       {mine_parameter(),
+        {"KIND", Parameter::required, "battery (it runs on), saved (it stands still) or none"},
+        {"--tick-ms", Parameter::optional,
+         "The coarsest calendar's resolution, plus the most that it steps, if that is known", "1000"}},
+       run_calendar});
   commands.push_back(
       {"roster spare",
        "Make a spare key, which can replace the authority's if that is lost",

@@ -122,9 +122,9 @@ void DurableState::allow_for_carrier(Saved& saved, Counter now) {
   std::optional<Undertaking> by_course;
   if (chip && calendar_zero_ && undertaking && undertaking->at && undertaking->narrow_ppb) {
     const Interval<CalendarTime> zero = edge_.zero(now);
-    by_course = chip->carry(*undertaking, chip->zero.middle().ns - (zero.middle() - *calendar_zero_),
-                            chip->zero.half_width() + zero.half_width() + unseen_steps(1) + saved.chips_differ,
-                            now, rules_);
+    by_course = chip->carry(
+        *undertaking, chip->zero.middle().ns - (zero.middle() - *calendar_zero_),
+        chip->zero.half_width() + zero.half_width() + unseen_steps(1) + saved.chips_differ, now, rules_);
   }
   Nanos doubt = saved.by_counter ? 0 : place_by_edge(saved, now) + saved.chips_differ;
   doubt += doubt / 1000 + rules_.ratings.tick_ns;

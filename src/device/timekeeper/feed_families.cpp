@@ -41,7 +41,8 @@ void FeedFamilies::note(DeviceId anchor, const FeedSource& source, Counter now) 
     };
     own = named_.size() < kMostNamed ? named_.emplace(own) : std::ranges::min_element(named_, {}, last_heard);
   }
-  if (own->anchor != anchor || own->source.server != source.server || own->source.receiver != source.receiver) {
+  if (own->anchor != anchor || own->source.server != source.server ||
+      own->source.receiver != source.receiver) {
     std::erase_if(met_, [&](const Met& met) {
       return own->source.server != 0 &&
              (met.anchors.first == own->anchor || met.anchors.second == own->anchor);

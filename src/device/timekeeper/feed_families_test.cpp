@@ -62,7 +62,8 @@ TEST(FeedFamilies, TheEndsOfAChainCountOnceThoughItsMiddleIsNeverHeard) {
 
 TEST(FeedFamilies, AServerUnderTwoAddressesCountsOnceThoughOneAnchorHearsOfEachUpdateFirst) {
   TestRoom room(5, 2, 1);
-  for (DeviceId device = 0; device < 2; ++device) room.nodes[device].feed_source = {device + 1, 100, device + 1};
+  for (DeviceId device = 0; device < 2; ++device)
+    room.nodes[device].feed_source = {device + 1, 100, device + 1};
   for (std::uint32_t turn = 2; turn < 12; ++turn) {
     expect_no_true_time(room, 5);
     room.nodes[turn % 2].feed_source.upstream = 100 + turn / 2;
@@ -98,7 +99,8 @@ TEST(FeedFamilies, AServerOnAnAnchorsHostCountsOnceButHostsMayShareAnAddress) {
 TEST(FeedFamilies, ALiarThatNamesTheSourcesOfTwoSoundFeedsDoesNotMakeThemOne) {
   for (DeviceId liar = 0; liar < 3; ++liar) {
     TestRoom room(6, 3, liar + 1);
-    for (DeviceId device = 0; device < 3; ++device) room.nodes[device].feed_source = {device + 1, 0, device + 1};
+    for (DeviceId device = 0; device < 3; ++device)
+      room.nodes[device].feed_source = {device + 1, 0, device + 1};
     room.nodes[liar].feed_source = {(liar + 1) % 3 + 1, (liar + 2) % 3 + 1, liar + 1};
     room.run(90 * kSecond);
     EXPECT_TRUE(room.answer(5).anchored) << liar;
@@ -108,7 +110,8 @@ TEST(FeedFamilies, ALiarThatNamesTheSourcesOfTwoSoundFeedsDoesNotMakeThemOne) {
 TEST(FeedFamilies, APairWithOneSourceTakesNoTimeFromThoseThatAThirdFeedReaches) {
   TestRoom room(12, 3, 1);
   room.reach = 3;
-  for (DeviceId device = 0; device < 3; ++device) room.nodes[device].feed_source = {1 + device / 2, 0, device + 1};
+  for (DeviceId device = 0; device < 3; ++device)
+    room.nodes[device].feed_source = {1 + device / 2, 0, device + 1};
   room.run(120 * kSecond);
   for (DeviceId device = 0; device < 12; ++device) EXPECT_TRUE(room.answer(device).anchored) << device;
 }

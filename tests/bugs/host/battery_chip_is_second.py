@@ -8,6 +8,7 @@ from pathlib import Path
 
 from _chip import add_chip, hide_chips, require_one_time_line
 from rig import SOURCE, Mine, ask, require, rows, run, status, text
+from rig.chips import RATED_CHIPS
 
 YEAR_2000 = 946_684_800
 
@@ -17,7 +18,7 @@ def case(folder: Path) -> None:
     hide_chips()
     add_chip("rtc0", lambda: time.time() - lost)
     add_chip("rtc1", lambda: 0 if stuck else time.time() + 77.3)
-    mine = Mine(folder, 5, reach=4, init=["--calendar", "battery"])
+    mine = Mine(folder, 5, reach=4, init=RATED_CHIPS)
     mine.settle()
     before, = mine.stamp(0, "before")
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from _chip import add_chip, hide_chips, require_one_time_line
 from rig import Mine
+from rig.chips import RATED_CHIPS
 
 
 def case(folder: Path) -> None:
@@ -21,7 +22,7 @@ def case(folder: Path) -> None:
 
     hide_chips()
     add_chip("rtc0", lambda: time.time() + ahead)
-    mine = Mine(folder, 5, reach=4, init=["--calendar", "battery"])
+    mine = Mine(folder, 5, reach=4, init=RATED_CHIPS)
     start_at(0.8)
     mine.settle()
     time.sleep(32 - (mine.client(0).now().time_ns or 0) / 1e9 % 30)

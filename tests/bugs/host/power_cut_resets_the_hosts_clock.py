@@ -4,6 +4,7 @@ from pathlib import Path
 
 from _chip import fit_chip, require_one_time_line
 from rig import Mine, must
+from rig.chips import RATED_CHIPS
 
 GAINED = """
 #define _GNU_SOURCE
@@ -23,7 +24,7 @@ def case(folder: Path) -> None:
     fit_chip()
     (folder / "gained.c").write_text(GAINED)
     must("cc", "-shared", "-fPIC", folder / "gained.c", "-o", folder / "gained.so")
-    mine = Mine(folder, 5, reach=4, init=["--calendar", "battery"])
+    mine = Mine(folder, 5, reach=4, init=RATED_CHIPS)
     for number in range(5):
         mine.launch(number, "env", f"LD_PRELOAD={folder}/gained.so")
     mine.settle()

@@ -9,13 +9,14 @@ import time
 from pathlib import Path
 
 from rig import ask, require
+from rig.chips import RATED_CHIPS
 from rig.hosts import CONTROL, Site, command, fit_chip, say, timeline
 
 
 def case(folder: Path) -> None:
     behind = 8
     fit_chip(lambda: time.time() - behind)
-    mine, archive = Site(folder, 5, reach=4, init=["--calendar", "battery"]), folder / "archive"
+    mine, archive = Site(folder, 5, reach=4, init=RATED_CHIPS), folder / "archive"
     mine.settle()
     time.sleep(20)
     began = time.monotonic_ns()

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from rig import Mine, fill
-from rig.chips import CONTROL, TimeLine, add_chip, cut_power, hide_chips
+from rig.chips import CONTROL, RATED_CHIPS, TimeLine, add_chip, cut_power, hide_chips
 
 
 def case(folder: Path) -> None:
@@ -16,7 +16,7 @@ def case(folder: Path) -> None:
     hide_chips()
     add_chip("rtc0", lambda: time.time() - lost)
     add_chip("rtc1")
-    mine = Mine(folder, 5, reach=4, init=["--calendar", "battery"], disks_mb=dict.fromkeys(range(5), 32))
+    mine = Mine(folder, 5, reach=4, init=RATED_CHIPS, disks_mb=dict.fromkeys(range(5), 32))
     mine.settle()
     time.sleep(10)
     line = TimeLine(mine)

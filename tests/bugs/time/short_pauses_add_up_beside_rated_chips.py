@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 from rig import require, until
+from rig.chips import RATED_CHIPS
 from rig.hosts import CONTROL, Guests, fit_chip, half_width_us
 
 SIZE = 5
@@ -16,7 +17,7 @@ SIZE = 5
 
 def case(folder: Path) -> None:
     fit_chip(time.time)
-    mine = Guests(folder, SIZE, reach=SIZE - 1, init=["--calendar", "battery"])
+    mine = Guests(folder, SIZE, reach=SIZE - 1, init=RATED_CHIPS)
     mine.settle()
     time.sleep(10)
     before, lost = mine.timed_stamp(0, "before"), 0
