@@ -36,6 +36,7 @@ def case(folder: Path) -> None:
             servers.enter_context(server)
             server.ahead_s = 0
             mine.settings[number]["anchor"] = server.settings | {"poll_s": 16 if number in (0, 2) and not FIRST else 1}
+            mine.settings[number]["anchor"]["source"] = "north" if server in chain else f"receiver {number}"
         mine.await_anchor()
         time.sleep(35)
         polls, lost, wrong = chain[0].polls, 0, 0
