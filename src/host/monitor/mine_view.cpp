@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "device/health/roster_counts.h"
 #include "device/roster/rules.h"
 #include "host/monitor/batteries.h"
 #include "host/monitor/falls.h"
@@ -56,6 +57,7 @@ class Judge {
     discount_faulty_accusers();
     list_neighbours();
     mine_.tolerated_faults = roster_.rules().tolerated_faults;
+    mine_.has_one_outlet = RosterCounts::of(roster_, gateway_).has_one_outlet();
     mine_.knows_links = report_.listening_for >= kNeighboursNamed;
     mine_.gateway = name_of(gateway_);
     mine_.archiving = report_.archiving;
@@ -506,7 +508,9 @@ class Judge {
           fmt::format("unsynchronized: {}", describe(health->reason)), cure);
     check(health->disk_failing, Problem::disk_failing, "its disk is full or failing, so it refuses stamps",
           "free the disk with `meshtime collect --free`, or replace it");
-    check(health->exposed_for > kClearWithin, Problem::exposed,
+    // A warning that nothing can end would hide the next.
+    const bool can_be_helped = !mine_.has_one_outlet || health->backlog_age > 0;
+    check(health->exposed_for > kClearWithin && can_be_helped, Problem::exposed,
           fmt::format("its stamps have been exposed to one fall for over {}", age_text(kClearWithin)),
           "mend the radio links out of its part of the mine; if they are sound, stamp less there, or add a "
           "gateway");
@@ -561,16 +565,22 @@ class Judge {
 
   /// The map shows a fall once those beyond it have missed one report. They are silent only after two.
   void judge_falls() {
-    if (!mine_.findings.empty() || mine_.unheard == 0 || find_falls(mine_).empty()) return;
+    if (mine_.unheard == 0) return;
+    std::set<std::string_view> named;
+    for (const Finding& finding : mine_.findings)
+      named.insert(finding.devices.begin(), finding.devices.end());
+    std::vector<std::string> missing;
+    for (const DeviceView& view : mine_.devices) {
+      if (view.current() == nullptr && !named.contains(view.name)) missing.push_back(view.name);
+    }
+    if (missing.empty() || find_falls(mine_).empty()) return;
     clauses_.push_back(
         fmt::format("links have broken as in a fall, and {} of {} devices have missed a report",
-                    mine_.unheard, mine_.devices.size()));
+                    missing.size(), mine_.devices.size()));
     Finding& finding = find("late", {}, "these have missed a report, and links have broken as in a fall",
                             "see the map; within a minute they report or are called silent");
     finding.alarm = false;
-    for (const DeviceView& view : mine_.devices) {
-      if (view.current() == nullptr) finding.devices.push_back(view.name);
-    }
+    finding.devices = std::move(missing);
     std::ranges::sort(finding.devices, by_name);
   }
 
@@ -647,6 +657,10 @@ std::string MineView::records() const {
     text += fmt::format(". The backlogs that shrink will be archived in about {}", age_text(*drains_in));
   if (room_lasts)
     text += fmt::format(". {} has room for a cut of only {}", least_room_on, age_text(*room_lasts));
+  if (has_one_outlet && oldest_exposed > 0)
+    text +=
+        ". The mine is no longer than a fall and has one gateway, so even its archived stamps count as "
+        "exposed";
   return fmt::format("{}. Oldest stamp exposed to a fall: {}.", text,
                      oldest_exposed > 0 ? age_text(oldest_exposed)
                      : unheard > 0      ? "none that is known"
