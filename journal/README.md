@@ -112,6 +112,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [The poles of a mine](records/the-poles-of-a-mine.md) | The issuer picks two holders a fall apart from the survey, which took a short loop from up to 243 late stamps to none. | Partly replaced: [one map](records/one-map-of-the-tunnels.md) now chooses every far holder. |
 | [Trails across a power cut](records/trails-across-a-power-cut.md) | Trails are saved unsigned every 20 s, and the next start signs them. | Stands. |
 | [Trusting the issuer less](records/trusting-the-issuer-less.md) | A receipt states its holder's own bounds and the reading's age, which limits how far an issuer can move a stamp. | Stands. |
+| [Turns of alarms](records/turns-of-alarms.md) | Alarms that have waited go four batches at a time, and only silence counts against a gateway. The last of 75 arrives 9 s after a heal, where it took 124. | Stands. |
 | [What `clear` rests on](records/what-clear-rests-on.md) | A far holder proves its copy when a client asks, and silence gives null. | Partly replaced: a client is now told only [what is said after it asks](records/one-meaning-of-clear.md), and with no survey the reports go by [lists of neighbours](records/one-map-of-the-tunnels.md). |
 | [What a client does when a stamp gets no reply](records/client-retries.md) | The library resends only events that have a retry key, and reports the rest as in doubt. | Partly replaced: a resent event is [no longer refused](records/a-retry-key-names-an-event.md) after a restart. |
 | [What a record signs](records/record-format.md) | One COSE signature covers a whole batch with its evidence, and only the choice of stamp is unsigned. | Stands. |
@@ -123,7 +124,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
-| [A copy is given up only to storage that is other, lasting and meant](archive/giving-up-a-copy.md) | Each archive and shelf has an identity inside it, and whoever gives copies up remembers those that it has given to. With the file system's own answers, that replaces the notes of mount points. Nine kinds of wrong storage are now refused by all four jobs that give copies up. The price is one command, `segments confirm`, after a move to another disk. | Stands. |
+| [A copy is given up only to storage that is other, lasting and meant](archive/giving-up-a-copy.md) | Each archive and shelf has an identity inside it, and whoever gives copies up remembers those that it has given to. With the file system's own answers, that replaces the notes of mount points. Nine kinds of wrong storage are now refused by all four jobs that give copies up. The price is one command, `segments confirm`, after a move to another disk. | its rule of what is meant was replaced by [one confirmation of each keeper](archive/confirmed-keepers.md). |
 | [A full disk is freed from files that are already there](archive/full-disks.md) | Retiring now writes into spare files whose blocks were set aside, and a store on btrfs is rewritten in place. Full ext4, XFS and btrfs disks can then be freed, by root or by the service's user. Version 0.6 failed on all three. | Stands. |
 | [A head after the last stamp](archive/a-head-after-the-last-stamp.md) | A gateway's archive now tells a quiet device from a buried one within 22 s on mains power, and about 70 s on batteries, where it took 8 to 30 minutes. The quiet device signs a head, and sends it. On batteries that costs 2 to 3% more bytes on the air. | Stands. |
 | [A question costs what its answer holds](archive/catalogue.md) | An index in the user's cache took a timeline of ten seconds from 166 s of processor to 2. | Stands. |
@@ -134,6 +135,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Auditing and tracing from an archive](archive/auditing-an-archive.md) | An audit takes two passes over each log, and a trace works bounds out again from links alone. | Partly replaced: [segments](archive/segments.md) took the place of a store for each issuer. |
 | [Checking a bundle by making it again](archive/checking-a-bundle.md) | The second verifier works out every cell of a bundle again, and compares the texts. | Stands. |
 | [Comparing times only on a scale that they share](archive/decision-shared-timescales.md) | Two times are compared only on a scale that both have, and the answer may be unknown. | Stands. |
+| [Copies are given up only to a keeper that was confirmed](archive/confirmed-keepers.md) | An operator confirms each archive or shelf once, and that holds for one folder on one disk. It replaces the guesses at whether a folder looks like a mount point. `Keepers::admit` decides for `retire`, relief and both kinds of `collect`. The price is one command before a first job. | Stands. |
 | [Drawn histories of an archive](archive/drawn-histories.md) | Whole programs play drawn histories on a disk that knows what was synced, which found five faults that scripts had missed. | Stands. |
 | [Giving records up](archive/retention.md) | Each of four commands that give a copy up must leave the record elsewhere, and leave word of that. | Stands. |
 | [Hindsight time](archive/hindsight-time.md) | Both sides of a split now share one clock, on which 69 to 86% of the open side's accident stamps are tight, from 37 to 38%, and the sealed side's p99 is 2.1 to 2.6 ms, from 12 ms, but 9.7 ms on one seed of three. The records cannot give 95%. | Stands. |
@@ -145,6 +147,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [One proof for every deletion](archive/one-proof.md) | One function proves a copy, by syncing it and reading it from the disk, before any command gives another up. | Stands. |
 | [One time for each row of a timeline](archive/one-time-for-each-row.md) | A row now prints its mesh time with that time's own width, moved only as far as a proven order needs. With feeds lost, 14% of the rows that were proven later than the one above showed an earlier time. Now none does. | Stands. |
 | [Ordering the tries of an event](archive/ordering-tries.md) | An event's tries are ordered only where that is proven, and an excerpt carries what the judgement read. | Stands. |
+| [Orders without a chain](archive/orders-without-a-chain.md) | Each order in a timeline now rests on its two rows alone, so no third device can turn it. A simulated accident lost six of its 35 million orders, and takes as long as before. | Stands. |
 | [Proving that an excerpt is whole](archive/proving-an-excerpt-whole.md) | Each device's hash tree carries the hull of its times, which proves that nothing in a span was left out. | Stands. |
 | [Revocation goes by covers](archive/revocation-by-covers.md) | The authority signs which entries of a revoked device it still trusts, and no clock decides. | Stands. |
 | [Segments](archive/segments.md) | One open file takes every device's rows and is closed into segments, which took a gateway from 200 entries a second to about 3,000. | Partly replaced: the open file is [a plain log](archive/whole-commits.md), not SQLite. |
@@ -154,7 +157,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [What clears an unread source](archive/decision-unread-parts.md) | A failed reading stayed a fault until the archive held all that it might have missed. | Replaced by [signed heads](archive/signed-heads.md). |
 | [Where a counter carries time](archive/decision-unbroken-counters.md) | A counter carries time only along stretches in which neighbours are shown to have watched it. | Stands. |
 | [Whole commits in the open file](archive/whole-commits.md) | The open file is a log that is only appended to, so no reader or copier meets half a commit. | Stands. |
-| [Whose word an order is](archive/whose-word-an-order-is.md) | An order is kept, and graded by whether it holds even if an issuer lied. | Stands. |
+| [Whose word an order is](archive/whose-word-an-order-is.md) | An order is kept, and graded by whether it holds even if an issuer lied. | A row no longer inherits orders: see [orders without a chain](archive/orders-without-a-chain.md). The rest stands. |
 
 ## Hosts and fleets
 

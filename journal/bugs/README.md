@@ -48,6 +48,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A storm dated a new era too late](lab/a-storm-dates-an-era-late.md)
 - [A storm took a clock's rate across a restart](lab/a-storm-takes-a-rate-across-a-restart.md)
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
+- [U43: An emulated gateway did not show its earlier alarms again](lab/an-emulated-gateway-forgot-its-alarms.md)
 - [X1: mines with channels did not have to mend](lab/x1-mines-with-channels-need-not-mend.md)
 - [X2: the checker accepted a mine that never has a time](lab/x2-checker-accepts-a-mine-with-no-time.md)
 - [X3: excuses that were too wide](lab/x3-excuses-too-wide.md)
@@ -130,6 +131,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A GO was given during a known fork](operating/go-during-a-fork.md)
 - [A bad page that only writes meet stopped every commit](operating/bad-page-stopped-every-commit.md)
 - [A broken clock stopped its neighbours' blast](operating/broken-clock-stopped-a-blast.md)
+- [A cable that reorders hid alarms from gateways](operating/a-cable-that-reorders-hid-alarms.md)
 - [A clone that shared no neighbour got a GO](operating/a-far-clone-got-a-go.md)
 - [A comma too many shifts a row of the list](operating/extra-comma-shifts-a-row.md)
 - [A device that refused stamps got a GO](operating/go-while-refusing-stamps.md)
@@ -139,6 +141,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A fork cannot be merged after two recoveries](operating/fork-that-cannot-be-merged.md)
 - [A fork that was only heard of, and an unseen part of the mine, fired no alert](operating/two-findings-had-no-alert.md)
 - [A full archive could not be freed](operating/freeing-needed-room.md)
+- [A full gateway could not be relieved by what came after it filled](operating/full-gateway-ignored-what-came-later.md)
 - [A full gateway said that it archived](operating/full-gateway-said-that-it-archived.md)
 - [A gateway blamed the mine for its own pause](operating/a-paused-gateway-blamed-the-mine.md)
 - [A gateway that could not archive showed no alarm](operating/a-failed-archive-hid-alarms.md)
@@ -148,6 +151,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A list undid a move that only a merged branch had made](operating/a-list-undid-a-move-after-a-fork.md)
 - [A merge revives a revoked key, or shuts a live one out](operating/merge-revives-a-revoked-key.md)
 - [A merge takes a device out of its zone](operating/merge-takes-a-device-out-of-its-zone.md)
+- [A mirror began an archive for another authority](operating/mirror-began-an-archive-for-another-authority.md)
 - [A misspelt zone or an old list left a dead device out of a GO](operating/a-slip-in-a-zone-gave-a-go.md)
 - [A new number parts two gateways, or strands a device](operating/merge-parts-two-gateways.md)
 - [A page that was opened with no daemon gave zeros](operating/a-page-with-no-daemon-gave-zeros.md)
@@ -156,6 +160,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A refill rang old alarms, and pushed out a new one](operating/old-alarms-rang-again.md)
 - [A renumbered gateway refused its own archive](operating/renumbered-gateway-refused-its-archive.md)
 - [A restart within one round was called a clone](operating/a-restart-was-called-a-clone.md)
+- [A slow mirror was cut off, and a hung outlet hung its daemon](operating/outlet-and-slow-disks.md)
 - [A spreadsheet's edit was ignored, and an unedited cell obeyed](operating/list-edits-were-misjudged.md)
 - [A stranger kept gateways apart, or drew their cable to itself](operating/stranger-on-the-cable.md)
 - [A stuck sensor kept another's alarm off a page](operating/a-stuck-sensor-kept-an-alarm-off-a-page.md)
@@ -247,14 +252,16 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Retired segments used up the open files](operating/retired-segments-used-up-the-files.md)
 - [Revoking a replaced unit ends its replacement](operating/revoking-an-old-unit.md)
 - [Rotating the mirror's key stopped every event](operating/mirror-locked-out-by-its-rotation.md)
-- [S1106: A gateway whose XFS disk was full under 0.6 is not relieved](operating/s1106-a-full-xfs-disk-of-0-6.md)
+- [S1106: A gateway whose disk was full under 0.6 was not relieved](operating/s1106-a-full-xfs-disk-of-0-6.md)
 - [Small faults of the mirror and its readers](operating/small-faults-at-the-surface.md)
 - [The board read its archive only at the start](operating/the-board-read-its-archive-once.md)
 - [The cable carried alarms, but not the roster that checks them](operating/the-cable-carried-no-roster.md)
 - [The map showed a fall under Healthy](operating/healthy-beside-a-fall.md)
 - [The page hid the first gas alarm, and marked alarms that were off the screen](operating/the-page-hid-the-first-gas-alarm.md)
 - [The sweep of drafts deleted a user's files](operating/sweep-deleted-a-users-files.md)
+- [The upgrade stopped a gateway whose own disk was full](operating/upgrade-stopped-a-gateway-with-a-full-disk.md)
 - [Two cuts kept an alarm from the portal](operating/two-cuts-kept-an-alarm-from-the-portal.md)
+- [U62: A gateway that only one branch knew heard no alarms](operating/a-gateway-of-another-branch-heard-no-alarm.md)
 - [With no open port, no alarm could alert](operating/the-metrics-file-had-no-alarms.md)
 - [`--check` passed a missing collector key](operating/check-passed-a-missing-collector-key.md)
 - [`collect` passed over a folder that it could not list](operating/unlisted-folder-passed-over.md)
@@ -276,14 +283,19 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A device of 0.5 could not fetch its log from upgraded neighbours](records/old-device-cannot-fetch-its-log.md)
 - [A device that woke from a pause trusted the survey](records/woken-device-trusts-the-survey.md)
 - [A failed archive still made stamps clear](records/failed-archive-still-makes-clear.md)
+- [A failing disk was called full](records/a-failing-disk-was-called-full.md)
 - [A far holder counted for a quarter of an hour after losing its disk](records/far-holder-counts-for-a-quarter-of-an-hour.md)
 - [A far holder's proof of one log cleared another](records/proof-of-one-log-clears-another.md)
+- [A gateway began its archive under a disk that was not mounted](records/gateway-began-under-a-listed-disk.md)
+- [A gateway did not wait for a mirror in its first reading](records/gateway-forgot-a-mirror-in-its-first-reading.md)
+- [A gateway that lost its archive forgot whom it may give to](records/new-archive-forgot-its-keepers.md)
 - [A holder acknowledged a relapse that it had not saved](records/relapse-was-acknowledged-unsaved.md)
 - [A holder erased the last copy on a collector's old word](records/last-copy-is-erased-on-an-old-word.md)
 - [A holder whose disk had stalled erased the last copy](records/stalled-holder-erases-the-last-copy.md)
 - [A holder whose disk was dead was never asked again](records/stalled-holder-is-not-asked-again.md)
 - [A log that was half restored was called clear](records/half-restored-log-is-called-clear.md)
 - [A lost end was mended into silence](records/lost-end-was-mended-into-silence.md)
+- [A mirror on its own host took records into a hidden archive](records/mirror-gave-to-its-hidden-archive.md)
 - [A mirror took back all that it had retired](records/mirror-took-back-what-was-retired.md)
 - [A moving vehicle made only 256 lost copies again, ever more seldom](records/vehicle-makes-lost-copies-slowly.md)
 - [A parked vehicle forgot a holder that was only cut off](records/vehicle-forgot-a-holder-that-was-only-cut-off.md)
@@ -310,7 +322,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A vehicle counted copies that were erased](records/vehicle-counts-erased-copies.md)
 - [A vehicle's second holder slept through its turn](records/second-holder-sleeps-through-its-turn.md)
 - [A walk outran the news of a cross-cut](records/walk-outruns-a-crosscut.md)
+- [After `collect --free`, a retry was stamped again with no mark](records/a-retry-was-stamped-again-after-a-free.md)
 - [After a bad sector, the stream repeated events in silence](records/stream-repeated-events-after-damage.md)
+- [After a crash, a long log's last alarm was an ordinary stamp](records/a-crash-made-an-alarm-plain.md)
 - [After a merge, `collect` never took what it had refused](records/large-archive-dropped-the-other-history.md)
 - [After a merge, a retry key found another device's stamp](records/key-of-another-device.md)
 - [After a power cut, the stream withheld events that it had given](records/stream-took-back-a-commit.md)
@@ -323,6 +337,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [An alarm waited behind another program's retry](records/alarm-waits-behind-a-retry.md)
 - [An old word that stamps were clear could be played again](records/old-word-ends-the-duty.md)
 - [An open file that was cut short streamed in silence](records/cut-file-streamed-in-silence.md)
+- [An upgraded mirror relieved a gateway of 0.6 unguarded](records/upgraded-mirror-emptied-an-old-gateway.md)
 - [Devices erased the last copy on the word of a list](records/erased-on-a-list.md)
 - [Exposure was understated after the loss of an issuer or its disk](records/exposure-after-a-loss-is-understated.md)
 - [H326: A liar's many starts kept its neighbours busy](records/h326-many-starts.md)
@@ -332,11 +347,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
+- [Mount tables were misread](records/mount-tables-were-misread.md)
 - [Nothing proved who sent a request](records/nothing-proves-who-sent-a-request.md)
 - [O191: Liars spoiled an alarm's call for a gateway](records/o191-liars-spoil-a-call.md)
 - [O192: Records turned slowly to a far gateway](records/o192-slow-turn-to-a-far-gateway.md)
 - [O801: A mended holder was still called full](records/o801-mended-holder-is-called-full.md)
 - [Old adverts led alarms to gateways that were off](records/old-adverts-stop-alarms.md)
+- [On a vehicle, `--wait-delivered` failed in a calm mine](records/a-vehicle-denied-a-delivery.md)
 - [One alarm flooded the way to a lost gateway](records/alarm-floods-a-lost-gateway.md)
 - [One bad sector made an archive forget what it had retired](records/bad-list-of-a-retired-segment.md)
 - [One gateway's word ended the holders' duty, hid exposure and made a stamp clear](records/one-gateways-word-ends-the-duty.md)
@@ -458,7 +475,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [R581: Small drawn mines get clear late](records/r581-drawn-mines-get-clear-late.md)
 - [R781: A fall near a gateway at its limit takes old stamps](records/r781-fall-near-a-gateway-at-its-limit.md)
 - [R990: records are given up to an unmounted folder on its first use](records/r990-first-use-of-an-unmounted-folder.md)
+- [R1900: A first run gave records to a mount point that nothing listed](records/r1900-first-run-under-an-unlisted-mount-point.md)
 - [Readers guessed wrongly where a commit ended](records/half-of-a-commit.md)
+- [Readings took the room that was kept for alarms](records/readings-took-the-room-for-alarms.md)
 - [Records were given up to a disk that was not mounted](records/given-up-to-an-unmounted-disk.md)
 - [Relief read back from memory, and from pages that were not on the disk](records/relief-read-back-from-memory.md)
 - [Retired devices counted towards a fall's length](records/retired-devices-count-for-distance.md)
@@ -480,6 +499,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V394: A retry was stamped again while its log was coming back](records/v394-retry-outruns-its-log.md)
 - [V396: A stamp between two power cuts could not be traced](records/v396-stamp-between-two-power-cuts.md)
 - [V900: A power cut that leaves a marker's length is called damage](records/v900-a-markers-length.md)
+- [Waiting alarms left a batch at a time, and were called delivered at one gateway](records/alarms-of-a-cut-trickled-out.md)
 - [With no survey, a broken loop passed for a tunnel](records/broken-loop-passes-for-a-tunnel.md)
 - [With no survey, exposure was not reported](records/no-survey-hides-exposure.md)
 - [With one gateway, far copies rested for ten minutes after a storm](records/far-copies-rest-after-a-storm.md)
@@ -661,6 +681,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Time goes back beyond the neighbours of a sound disk](time/far-disk-keeps-no-time.md)
 - [Time is given before it is saved](time/time-is-given-before-it-is-saved.md)
 - [U12: Two members' leaps make a sound device blame its own clock](time/u12-two-leaps-blame-a-third-clock.md)
+- [U13: Two servers with one source count as two feeds](time/u13-unnamed-servers-count-twice.md)
 - [U14: Two liars in a parted datum better a lease, or tell different lines](time/u14-parted-liars-better-a-lease.md)
 - [V433: A paused guest signs wrong times until it hears of the pause](time/v433-paused-guest.md)
 - [V965, T966 and S967: faults that nothing in reach can see](time/limits-that-nothing-in-reach-can-see.md)
@@ -672,11 +693,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A backup or a restored archive took no seals](verdicts/backup-lost-its-seals.md)
 - [A bundle gave a retry as the event](verdicts/bundle-gives-a-retry-as-the-event.md)
 - [A bundle's maker could leave out an event's first try](verdicts/maker-leaves-out-a-first-try.md)
+- [A bundle's maker could rewrite a sealed caution](verdicts/a-bundles-maker-rewrote-a-caution.md)
 - [A copy passed for an ended gateway's whole archive](verdicts/ended-gateways-last-seconds.md)
 - [A cover passed over retired records](verdicts/cover-passed-over-retired-records.md)
 - [A damaged list of sources was never mended](verdicts/bad-list-of-sources.md)
 - [A false accusation put a sound device in doubt](verdicts/accuser-of-many.md)
 - [A filtered timeline claimed orders that `compare` denies](verdicts/filtered-page-claims-orders.md)
+- [A filtered timeline forgot the events in doubt that it hid](verdicts/filtered-page-forgot-doubts.md)
 - [A follower of a next archive forgot the retired first tries](verdicts/follower-forgot-absent-tries.md)
 - [A forged bundle passed the guide's own check](verdicts/forged-bundle-passes-the-guide.md)
 - [A gap to a stamp just after a blackout did not say that it rests on calendars](verdicts/gap-across-a-blackout-hides-its-calendars.md)
@@ -695,6 +718,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A seal beside the daily backup spoilt it](verdicts/seal-beside-a-backup.md)
 - [A seal covered a commit that a power cut took](verdicts/seal-covered-an-unsynced-commit.md)
 - [A seal during an audit gave false faults](verdicts/seal-beside-an-audit.md)
+- [A second fall, a power cut or one voter cost a split its hindsight time](verdicts/one-mishap-cost-a-split-its-hindsight.md)
 - [A slow consumer doubted a sound first try](verdicts/slow-consumer-doubted-a-first-try.md)
 - [A sound retried event was in doubt in its bundle](verdicts/bundle-doubts-a-sound-retried-event.md)
 - [A span just before a visit was called complete](verdicts/span-before-a-visit-has-no-open-tail.md)
@@ -708,9 +732,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Bundles went wrong for a device that a merge had renumbered](verdicts/renumbered-devices-in-bundles.md)
 - [Control codes in names reached the terminal](verdicts/place-reverses-the-time-beside-it.md)
 - [Ended keys still counted](verdicts/ended-keys-still-counted.md)
+- [Hindsight time was printed as mesh time, and took UTC away](verdicts/hindsight-was-printed-as-mesh-time.md)
 - [Later stamps were shown under a countersigned root](verdicts/later-stamp-is-shown-as-sealed.md)
 - [Nothing was known of the order in a retired segment](verdicts/cursor-in-a-retired-segment.md)
 - [One entry hung every later audit](verdicts/one-entry-hangs-every-audit.md)
+- [One liar turned the order of two sound stamps](verdicts/a-liar-turned-two-sound-stamps.md)
 - [One receipt invented a thousand lost stamps](verdicts/one-receipt-invents-lost-stamps.md)
 - [Retiring a gateway turned INCOMPLETE into SOUND](verdicts/old-backup-of-a-former-gateway-is-sound.md)
 - [Retiring spoilt bundles and covers, and attaching brought too much](verdicts/what-retiring-must-leave.md)
@@ -719,9 +745,14 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [The next archive was never whole](verdicts/next-archive-was-never-whole.md)
 - [The second verifier refused a next archive's bundle](verdicts/next-archives-bundle.md)
 - [The stream was silent about a first try that it could not compare](verdicts/stream-was-silent-about-an-undated-try.md)
+- [The summary of an hour denied a split](verdicts/summary-of-an-hour-denied-a-split.md)
 - [The timeline gave an untrue reason for doubt](verdicts/page-calls-prompt-witnesses-late.md)
+- [The timeline said what to add to a possible retry for UTC](verdicts/utc-was-offered-for-a-possible-retry.md)
+- [The two verifiers differed on accusations](verdicts/the-verifiers-differed-on-accusations.md)
 - [The upgrade forgot a loss that 0.4 named](verdicts/upgrade-forgot-a-loss.md)
 - [Two leaps of counters put a sound neighbour in doubt for a day](verdicts/leaps-put-a-sound-neighbour-in-doubt.md)
+- [U36: two ways to lose a trace with every disk at hand](verdicts/two-ways-to-lose-a-trace.md)
+- [U37: `timeline` gave orders that damage had put in doubt](verdicts/timeline-gave-orders-after-damage.md)
 - [V1: Notes cross a step that nobody flagged](verdicts/v1-notes-cross-unflagged-steps.md)
 - [V2: Mesh time was held against the dates of keys](verdicts/v2-mesh-time-against-key-dates.md)
 - [V3: Moved receipts, and findings that a sealer adds](verdicts/v3-moved-receipts-and-added-findings.md)
@@ -843,5 +874,6 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`export` wrote over another stamp's record](verdicts/export-writes-over-another-record.md)
 - [`find` was silent about what was missing](verdicts/find-is-silent-about-retired-stamps.md)
 - [`revoke --all` passed over retired records in silence](verdicts/cover-passes-over-retired-records.md)
+- [`shots` proved half a span](verdicts/shots-proved-half-a-span.md)
 - [`timeline --json` never said what was missing](verdicts/json-timeline-hides-what-is-missing.md)
 - [`verify` and `compare` were silent about an archive's damage](verdicts/damage-hid-an-accusation.md)
