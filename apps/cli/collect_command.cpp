@@ -237,6 +237,11 @@ class Collection {
     for (std::size_t each = 0; each < archives; ++each) mend_list(archive_, sources_[each], taken_[each]);
     archive_.add_sources(lines);
     for (std::size_t each = 0; each < archives; ++each) {
+      // A seal names its sources, so it must not be here before they are listed.
+      if (const auto other = sealed_.extract(sources_[each]))
+        attempt(each, [&] {
+          take_seals(other.mapped().first, !forked_.contains(other.key()), other.mapped().second);
+        });
       if (failures_[each].empty()) attempt(each, [&] { keep_list(archive_, sources_[each], taken_[each]); });
     }
   }
@@ -317,7 +322,7 @@ class Collection {
       whole = take_archive(intake_, other.emplace(open_source(source, damage)), jobs_of(arguments_));
     });
     taken = std::move(whole);
-    if (other) take_seals(*other, !forked_.contains(source));
+    if (other) sealed_.insert_or_assign(source, std::pair(*other, is_backup_or_restored(archive_, *other)));
     noting_problem(taken.back(), [&] { require_same_history(source); });
     if (!taken.back().problem.empty()) throw BadInput(taken.back().problem);
     if (!damage.empty()) throw BadInput(damage + ". All else in it was taken");
@@ -340,7 +345,7 @@ class Collection {
           fmt::format("it was read, but gives nothing up to {}, as {}", archive_.path().string(), objection));
   }
 
-  void take_seals(const Archive& other, bool same_history) {
+  void take_seals(const Archive& other, bool same_history, bool is_a_copy) {
     std::vector<std::string> theirs = roots_of(other);
     std::erase_if(theirs, [&](const std::string& root) {
       return !other.excerpt() && !other.shows_seal(other.path() / kSealsFolder / root);
@@ -349,8 +354,7 @@ class Collection {
     const auto is_theirs = [&](const std::string& root) { return std::ranges::count(theirs, root) > 0; };
     if (same_history) {
       copy_seals(other, archive_,
-                 is_new_ || (!ours.empty() && std::ranges::all_of(ours, is_theirs)) ||
-                     is_backup_or_restored(archive_, other));
+                 is_new_ || (!ours.empty() && std::ranges::all_of(ours, is_theirs)) || is_a_copy);
     }
     const std::vector<std::string> kept = roots_of(archive_);
     for (const std::string& root : theirs) {
@@ -461,6 +465,8 @@ class Collection {
   std::map<fs::path, TakenRoster> rosters_;
   std::vector<std::string> failures_;  ///< For each source; empty while it has none.
   std::vector<Reading> taken_;         ///< For each source.
+  /// The archives that were read, each with whether this was its backup or is restored from it.
+  std::map<fs::path, std::pair<Archive, bool>> sealed_;
   std::set<std::string> seals_left_;
   std::optional<Collector> collector_;
   std::optional<std::int64_t> unread_s_;  ///< The longest that any of its files has gone without being read.

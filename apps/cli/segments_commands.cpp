@@ -97,7 +97,7 @@ int declare_lost(const Arguments& arguments) {
   if (arguments.json()) {
     print(Json::object().set("lost", gateways.size()));
   } else {
-    print_line("Whatever was archived there after its service is no longer awaited");
+    print_line("Whatever was archived only there is no longer awaited");
   }
   return kYes;
 }
@@ -135,7 +135,7 @@ void add_segments_commands(Commands& commands) {
        {{"FOLDER", Parameter::required, "An archive's folder, or a shelf"}},
        confirm_folder});
   commands.push_back(
-      {"segments lost", "Say that a former gateway's own archive will never be read",
+      {"segments lost", "Say that a former or replaced gateway's own archive will never be read",
        with_trust({folder, {"GATEWAYS", Parameter::required, "Names or numbers, with commas between"}}),
        declare_lost});
   commands.push_back(

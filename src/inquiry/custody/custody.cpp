@@ -8,7 +8,6 @@
 #include "inquiry/custody/countersignature.h"
 #include "inquiry/custody/inventory.h"
 #include "inquiry/custody/parted_tries.h"
-#include "inquiry/intake/remains.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -76,6 +75,7 @@ const std::vector<Seal>& Custody::seals() const {
   std::call_once(read_, [&] {
     const std::vector<Provenance> sources = archive_.sources();
     retired_ = findings_on_retired(archive_);
+    retired_undated_.emplace(*archive_.snapshot());
     for (const SealHead& head : heads_of_seals(archive_)) {
       if (!archive_.shows_seal(head.folder)) continue;
       const std::string memo = "whole account of " + memo_of_seal(head.folder);
@@ -103,7 +103,8 @@ const std::vector<Seal>& Custody::seals() const {
 /// Every span that may have such an item is told that something is outstanding.
 bool Custody::may_be_retired(const Summary& item) const {
   return !item.always && std::ranges::any_of(retired_, [&](const Finding& told) {
-    if (item.reach.earliest > item.reach.latest) return true;
+    if (item.reach.earliest > item.reach.latest)
+      return !item.stamps || retired_undated_.value().may_have(item.digest);
     // A checkpoint may come long after its entries.
     return told.kind == FindingKind::awaited && item.reach.earliest <= told.when.latest &&
            (item.of_device || item.reach.latest >= told.when.earliest);

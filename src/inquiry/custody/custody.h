@@ -4,6 +4,7 @@
 #include "inquiry/catalogue/catalogue.h"
 #include "inquiry/custody/seal.h"
 #include "inquiry/intake/readings.h"
+#include "inquiry/intake/remains.h"
 #include "inquiry/judge/tails.h"
 
 namespace meshtime::inquiry {
@@ -47,6 +48,7 @@ class Custody {
   mutable std::once_flag read_;
   mutable std::vector<Seal> seals_;
   mutable std::vector<Finding> retired_;
+  mutable std::optional<RetiredUndated> retired_undated_;
   mutable std::vector<std::size_t> current_;  ///< The seals that have all of the archive's sources.
 };
 

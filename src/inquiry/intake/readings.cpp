@@ -30,6 +30,8 @@ constexpr const char* kIdle = "idle";
 constexpr const char* kLost = "lost";
 /// An operator has said that a former gateway's own archive will never be read.
 constexpr const char* kAbandoned = "abandoned";
+/// The same, of a unit that was replaced at the time which follows.
+constexpr const char* kUnitAbandoned = "gone";
 constexpr const char* kLacks = "lacks";
 /// Enough for a copy of the folder that took a minute.
 constexpr std::size_t kNotesKept = 20;
@@ -94,21 +96,6 @@ Nanos time_reached(const Provenance& source, const Roster& roster) {
   return time.ns;
 }
 
-void find_replaced_units(DeviceId gateway, const std::set<Nanos>& reaches, const Roster& roster,
-                         std::vector<Finding>& findings) {
-  for (const MeshTime replaced : replacements_of(gateway, roster)) {
-    const auto later = reaches.upper_bound(replaced.ns);
-    const Nanos time = later == reaches.begin() ? 0 : *std::prev(later);
-    if (time == replaced.ns) continue;
-    findings.push_back(
-        {.log = kWholeArchive,
-         .kind = FindingKind::missing_gateway,
-         .detail = fmt::format("the archive of a gateway, {}, was not read up to when its unit was replaced",
-                               describe_device(roster, gateway)),
-         .when = {{time}, replaced}});
-  }
-}
-
 /// An archive of every disk needs no gateway's archive, as whatever they have erased shows as a gap. Early
 /// roots let a gateway's own disk stand for its archive even where other disks were missing.
 std::vector<DeviceId> unread_gateways(const std::vector<Provenance>& sources, const Roster& roster,
@@ -153,9 +140,12 @@ struct Extent {
     if (word == kLost) reached = idle = 0;
     if (word == kAbandoned) is_abandoned = true;
     if (word == kShort) owed = std::max(owed, time_in(source).ns);
-    if (word == kIdle) idle = std::max(idle, time_in(source).ns);
-    if (word == kReached)
-      reached = std::max(reached.value_or(0), *reaches.insert(time_reached(source, roster)).first);
+    if (word == kUnitAbandoned) abandoned_units.insert(time_in(source).ns);
+    if (word == kIdle) idle = std::max(idle, *idlings.insert(time_in(source).ns).first);
+    if (word != kReached) return;
+    const Nanos counted = time_reached(source, roster);
+    reached = std::max(reached.value_or(0), counted);
+    reaches[counted] = std::max(reaches[counted], time_in(source).ns);
   }
 
   /// No later reading can make up for what is missing at a gateway's end.
@@ -170,11 +160,41 @@ struct Extent {
 
   bool is_abandoned = false;
   std::optional<Nanos> reached;
-  std::set<Nanos> reaches;
+  std::map<Nanos, Nanos> reaches;  ///< Each with the time that its unit noted, which is later if it ran on.
+  std::set<Nanos> idlings;
+  std::set<Nanos> abandoned_units;
   Nanos owed = 0;
   Nanos idle = 0;
   Nanos slack = kOldestNote;  ///< Left to a gateway that ended under 0.5, as sealed verdicts rest on it.
 };
+
+/// What an operator has given up is no longer awaited, but may still have been the only copy of something.
+Finding unread_part(DeviceId gateway, const Roster& roster, std::string_view how, Interval<MeshTime> when,
+                    bool is_abandoned) {
+  return {.log = kWholeArchive,
+          .kind = is_abandoned ? FindingKind::uncovered : FindingKind::missing_gateway,
+          .detail = fmt::format("the archive of a gateway, {}, {}{}", describe_device(roster, gateway), how,
+                                is_abandoned ? ", and is lost" : ""),
+          .when = when};
+}
+
+void find_replaced_units(DeviceId gateway, const Extent& read, const Roster& roster,
+                         std::vector<Finding>& findings) {
+  for (const MeshTime replaced : replacements_of(gateway, roster)) {
+    const auto later = read.reaches.upper_bound(replaced.ns);
+    const auto [time, noted] =
+        later == read.reaches.begin() ? std::pair<const Nanos, Nanos>() : *std::prev(later);
+    const bool is_abandoned = read.abandoned_units.contains(replaced.ns);
+    // One that has heard of the update notes its very time, and takes no more.
+    const bool is_open = read.slack == 0 && !is_abandoned && noted != replaced.ns &&
+                         !read.idlings.contains(noted + kOldestNote);
+    if (time == replaced.ns && !is_open) continue;
+    findings.push_back(
+        unread_part(gateway, roster,
+                    fmt::format("was not read up to when its unit was replaced{}", is_open ? kRunsOn : ""),
+                    {{std::max(time, noted)}, is_open ? kAllTime.latest : replaced}, is_abandoned));
+  }
+}
 
 void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources,
                          const std::optional<Interval<MeshTime>>& stamping, std::vector<Finding>& findings) {
@@ -190,15 +210,15 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
     const bool is_open = left < kAllTime.latest && read.may_have_gone_on();
     if (time >= read.owed &&
         (!stamping || time >= stamping->latest.ns - kOldestNote || (read.covers(left) && !is_open))) {
-      find_replaced_units(gateway, read.reaches, *archive.roster(), findings);
+      find_replaced_units(gateway, read, *archive.roster(), findings);
       continue;
     }
-    findings.push_back(
-        {.log = kWholeArchive,
-         .kind = FindingKind::missing_gateway,
-         .detail = fmt::format("the archive of a gateway, {}, ends before the rest{}",
-                               describe_device(*archive.roster(), gateway), is_open ? kRunsOn : ""),
-         .when = {{time}, is_open ? kAllTime.latest : std::max(left, MeshTime{time})}});
+    findings.push_back(unread_part(gateway, *archive.roster(),
+                                   fmt::format("ends before the rest{}", is_open ? kRunsOn : ""),
+                                   {{time}, is_open ? kAllTime.latest : std::max(left, MeshTime{time})},
+                                   read.is_abandoned && left < kAllTime.latest));
+    // An earlier unit's archive is another.
+    if (read.is_abandoned) find_replaced_units(gateway, read, *archive.roster(), findings);
   }
 }
 
@@ -402,12 +422,16 @@ Provenance line_of_gateway(DeviceId gateway) {
 
 void abandon_gateway(const Archive& archive, DeviceId gateway) {
   const Roster& roster = *archive.roster();
-  if (std::ranges::count(gateways_of(roster), gateway) == 0 ||
-      end_of_service(gateway, roster) == kAllTime.latest) {
-    throw BadInput(fmt::format("{} is no former gateway in this roster: retire it first",
+  std::vector<Provenance> lines;
+  for (const MeshTime replaced : replacements_of(gateway, roster))
+    lines.push_back(line_of_reach(gateway, replaced, kUnitAbandoned));
+  if (end_of_service(gateway, roster) < kAllTime.latest)
+    lines.push_back(taken_now(kAbandoned, kind_of_source("device", gateway)));
+  if (std::ranges::count(gateways_of(roster), gateway) == 0 || lines.empty()) {
+    throw BadInput(fmt::format("{} is no former gateway in this roster: retire or replace it first",
                                describe_device(roster, gateway)));
   }
-  archive.add_sources({taken_now(kAbandoned, kind_of_source("device", gateway))});
+  archive.add_sources(lines);
 }
 
 std::vector<Provenance> lines_of_gateway(DeviceId gateway) {
@@ -502,10 +526,12 @@ std::vector<Finding> findings_on_sources(const Archive& archive,
   for (const DeviceId gateway : archive.excerpt() && archive.cut() == nullptr
                                     ? std::vector<DeviceId>()
                                     : unread_gateways(sources, *archive.roster(), archive.excerpt())) {
-    findings.push_back({.log = kWholeArchive,
-                        .kind = FindingKind::missing_gateway,
-                        .detail = fmt::format("the archive of a gateway, {}, was not read",
-                                              describe_device(*archive.roster(), gateway))});
+    const bool is_declared = std::ranges::any_of(sources, [&](const Provenance& each) {
+      return each.kind == kAbandoned && gateway_named(each.name) == gateway;
+    });
+    const MeshTime end = is_declared ? end_of_service(gateway, *archive.roster()) : kAllTime.latest;
+    findings.push_back(unread_part(gateway, *archive.roster(), "was not read", {kAllTime.earliest, end},
+                                   end < kAllTime.latest));
   }
   if (!archive.excerpt()) find_stale_gateways(archive, sources, stamping, findings);
   for (const Provenance& source : failed_readings(archive)) {

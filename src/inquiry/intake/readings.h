@@ -30,7 +30,7 @@ inline constexpr const char* kCutShort = "its newest file has been cut short";
 std::map<DeviceId, MeshTime> reach_of(const Archive& archive);
 /// Its digest is random, for `Manifest::secret`.
 Provenance line_of_gateway(DeviceId gateway);
-/// Lists that a former gateway's own archive is lost, so that it is owed only until the authority's date.
+/// Lists that the own archive of a former gateway, or of each unit that was replaced, will never be read.
 /// Throws BadInput for any other device.
 void abandon_gateway(const Archive& archive, DeviceId gateway);
 /// Lines that say that a gateway was read, though no further than a note shows.

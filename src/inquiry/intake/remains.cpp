@@ -20,6 +20,7 @@ constexpr Seq kMinutes = kAllTime.latest.ns / kMinute;
 constexpr Interval<MeshTime> kNoTime = Summary{}.reach;
 constexpr Table kTimesTable{'S'};
 constexpr Table kTriesTable{'K'};
+constexpr Table kUndatedTable{'U'};
 
 struct Times {
   RangeSet minutes;
@@ -74,8 +75,11 @@ class Sifter {
     const auto place = parse_place(item.key);
     if (const auto entry = item.blobs.empty() ? std::nullopt : archive::entry_of(item)) {
       take(*entry, item);
-    } else if (place && last_place_ != std::pair(place->log, place->seq)) {
-      if (const auto receipt = decode_receipt(item.value)) take_stray(*receipt, item);
+    } else if (const bool is_stray = place && last_place_ != std::pair(place->log, place->seq);
+               is_stray || (place && is_last_undated_)) {
+      const auto receipt = decode_receipt(item.value);
+      if (receipt && (!is_stray || !take_stray(*receipt, item)))
+        undated_items_.push_back(summary_of(*receipt, {}).digest);
     }
   }
 
@@ -108,6 +112,12 @@ class Sifter {
       file.put({log_key(Table::entries, log), archive::encode_pack(items)});
     }
     write_tries(file);
+    file.put({table_key(kUndatedTable), {0}});
+    for (const Digest& digest : undated_items_) {
+      Bytes key = table_key(kUndatedTable);
+      key.insert(key.end(), digest.begin(), digest.end());
+      file.put({std::move(key), {0}});
+    }
   }
 
  private:
@@ -142,6 +152,8 @@ class Sifter {
     last_place_ = {entry.log, entry.seq};
     const Summary summary = undigested_summary_of(entry);
     if (!is_repeat(item)) times_.add(summary.reach);
+    is_last_undated_ = summary.stamps && summary.reach == kNoTime;
+    if (is_last_undated_) undated_items_.push_back(summary_of(entry).digest);
     if (item.key == entry_key(entry.log, entry.seq)) take_tries(entry, item);
     if (!std::ranges::all_of(entry.stamps, [](const Stamp& each) { return is_dated(each.answer, false); }))
       undated_[entry.log].add({entry.seq, entry.seq + 1});
@@ -157,14 +169,15 @@ class Sifter {
     }
   }
 
-  /// Its entry is in another segment, or has not come.
-  void take_stray(const Receipt& receipt, const archive::Item& item) {
+  /// Its entry is in another segment, or has not come. Returns whether that is known to have a time.
+  bool take_stray(const Receipt& receipt, const archive::Item& item) {
     if (!volume_ || volume_->first != receipt.log.device)
       volume_.emplace(receipt.log.device, Volume(files_, receipt.log.device));
     const auto entry = volume_->second.entry(receipt.log, receipt.seq);
     times_.add(entry ? undigested_summary_of(*entry).reach
                      : receipt.reading.interval.value_or(receipt.interval.value_or(kNoTime)));
     if (entry && Volume(later_, receipt.log.device).entry(receipt.log, receipt.seq)) staying_.push_back(item);
+    return entry && undigested_summary_of(*entry).reach != kNoTime;
   }
 
   archive::SnapshotPtr files_;
@@ -174,6 +187,8 @@ class Sifter {
   std::map<std::string, Bytes> tries_;  ///< By the key of their entry.
   std::optional<std::pair<DeviceId, Volume>> volume_;
   std::pair<LogId, Seq> last_place_;
+  bool is_last_undated_ = false;
+  std::vector<Digest> undated_items_;
   Times times_;
   std::set<std::string> repeats_;
   archive::Places undated_;
@@ -286,6 +301,23 @@ MeshTime end_of_retired(const archive::Snapshot& files) {
 bool each_retired_try(const Segment& retired, const TryVisitor& visit) {
   return retired.each_remaining(kTriesTable, [&](const Row& row) { read_tries(row.value, visit); }) &&
          times_of(retired).last_stamp;
+}
+
+RetiredUndated::RetiredUndated(const archive::Snapshot& files) {
+  bool follows_an_attached_one = false;
+  for (const auto& segment : files.segments) {
+    follows_an_attached_one = follows_an_attached_one || !segment->is_retired();
+    if (!segment->is_retired()) continue;
+    bool is_listed = false;
+    const bool is_whole = segment->each_remaining(kUndatedTable, [&](const Row& row) {
+      is_listed = true;
+      if (row.key.size() == 1 + sizeof(Digest))
+        listed_.insert(Reader(ByteView(row.key).subspan(1)).array<sizeof(Digest)>());
+    });
+    // It may have had only a receipt, whose entry is in an earlier one.
+    if (!is_whole || (!is_listed && (times_of(*segment).undated > 0 || follows_an_attached_one)))
+      is_vague_ = true;
+  }
 }
 
 Bytes retired_tries(const Segment& retired) {

@@ -22,6 +22,19 @@ bool each_retired_try(const archive::Segment& retired, const TryVisitor& visit);
 /// The same, for `read_tries`.
 Bytes retired_tries(const archive::Segment& retired);
 
+/// The retired entries and receipts of stamps that have no time.
+class RetiredUndated {
+ public:
+  explicit RetiredUndated(const archive::Snapshot& files);
+  /// By the digest that a seal has of it.
+  [[nodiscard]] bool may_have(const Digest& item) const { return is_vague_ || listed_.contains(item); }
+
+ private:
+  std::set<Digest> listed_;
+  bool is_vague_ =
+      false;  ///< A file is damaged, or was left by version 0.7 or earlier and may have had some.
+};
+
 /// By the files' own word. A sealed item is excused only at the times that these name.
 std::vector<Finding> findings_on_retired(const Archive& archive);
 /// By the device's signatures alone.

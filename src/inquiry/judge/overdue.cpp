@@ -12,10 +12,13 @@ std::size_t count_overdue(const std::vector<Finding>& blind_spots, const std::ve
     return !each.taken.empty() && each.taken < yesterday;
   };
   // Any entry may be with an unread gateway. A gateway's own archive never reads the others.
-  if (const auto unread = std::ranges::count(blind_spots, FindingKind::missing_gateway, &Finding::kind))
-    return !is_fed_by_a_gateway(sources) && std::ranges::any_of(sources, is_old)
-               ? static_cast<std::size_t>(unread)
-               : 0;
+  if (std::ranges::count(blind_spots, FindingKind::missing_gateway, &Finding::kind) > 0) {
+    if (is_fed_by_a_gateway(sources) || std::ranges::none_of(sources, is_old)) return 0;
+    const MeshTime today = std::max(heard_until.value_or(MeshTime{}), MeshTime{now});
+    return static_cast<std::size_t>(std::ranges::count_if(blind_spots, [&](const Finding& each) {
+      return each.kind == FindingKind::missing_gateway && today - each.when.earliest > kDay;
+    }));
+  }
   // An archive is not owed what was retired before it was begun.
   const auto has_missed = [&](const Provenance& failed) {
     return is_old(failed) && lack_behind(failed, sources) &&
