@@ -731,10 +731,12 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Another archive stood for a gateway's](verdicts/another-archive-stood-for-a-gateway.md)
 - [Bundles went wrong for a device that a merge had renumbered](verdicts/renumbered-devices-in-bundles.md)
 - [Control codes in names reached the terminal](verdicts/place-reverses-the-time-beside-it.md)
+- [Ended gateways were owed too little, or for ever](verdicts/ended-gateways-were-owed-wrongly.md)
 - [Ended keys still counted](verdicts/ended-keys-still-counted.md)
 - [Hindsight time was printed as mesh time, and took UTC away](verdicts/hindsight-was-printed-as-mesh-time.md)
 - [Later stamps were shown under a countersigned root](verdicts/later-stamp-is-shown-as-sealed.md)
 - [Nothing was known of the order in a retired segment](verdicts/cursor-in-a-retired-segment.md)
+- [Once anything was retired, seals no longer covered stamps with no time](verdicts/retiring-excused-any-undated-stamp.md)
 - [One entry hung every later audit](verdicts/one-entry-hangs-every-audit.md)
 - [One liar turned the order of two sound stamps](verdicts/a-liar-turned-two-sound-stamps.md)
 - [One receipt invented a thousand lost stamps](verdicts/one-receipt-invents-lost-stamps.md)
