@@ -111,7 +111,8 @@ std::string_view Revisions::revise(Matter matter, const Arrived& event) {
   if (wishes_.news && (is_doubt ? stands_now : docket_.last_stamps().contains(event.id)))
     in_this_run_.insert(mark);
   bool is_changed = told_.set(mark, stands_now);
-  if (!is_doubt && stands_now && was_told_in_this_run) is_changed = false;
+  // A doubt says more than any caution.
+  if (!is_doubt && (event.verdict.in_doubt || (stands_now && was_told_in_this_run))) is_changed = false;
   if (wishes_.only_new && reviews_ == 1 && !given_[event.id.log].contains(event.id.seq)) is_changed = false;
   if (!is_changed && !is_passing) return {};
   return !is_doubt ? "caution" : stands_now ? "doubt" : is_changed ? "cleared" : "";

@@ -8,7 +8,7 @@ import re
 import time
 from pathlib import Path
 
-from rig import archived, ask, require, text, until
+from rig import archived, ask, confirmed, require, text, until
 from rig.archives import CONTROL, command, own_cache, uploaded, verdict
 from rig.surface import mirror_once, one_gateway
 
@@ -24,7 +24,7 @@ def case(folder: Path) -> None:
     uploaded(mine, "last year")
     take()
     if not CONTROL:
-        text("segments", "retire", archive, folder / "shelf", "--keep-days", 0)
+        text("segments", "retire", archive, confirmed(folder / "shelf"), "--keep-days", 0)
     time.sleep(130)
     mine.cut([5], range(5))
     mine.stop(5)
