@@ -68,7 +68,7 @@ std::optional<DeviceId> claimant_in(const std::string& claim, DeviceId self, con
 }
 
 const fs::path& prepared(const fs::path& path, const Roster& roster) {
-  inquiry::Archive::create(path, roster, true);
+  inquiry::Archive::create(path, roster);
   return path;
 }
 
@@ -263,24 +263,6 @@ void KeptArchive::keep_up(const Step& step, const std::optional<inquiry::Retenti
   inquiry::set_retention(archive_, keep);
   archive_.tidy(step);
   scrub(step);
-}
-
-void KeptArchive::retire_released(const fs::path& path, std::chrono::days keep, const Step& step) {
-  const std::set<std::string> names = inquiry::standing_word(path, inquiry::Word::released);
-  if (std::ranges::none_of(names, [&](const std::string& name) {
-        return fs::exists(path / inquiry::kSegmentsFolder / (name + archive::kDataEnding));
-      }))
-    return;
-  const auto require_standing = [&](const archive::Segment& segment) {
-    if (!inquiry::standing_word(path, inquiry::Word::released).contains(segment.name().text()))
-      throw std::runtime_error("a mirror's word has lapsed meanwhile");
-  };
-  inquiry::retire(
-      inquiry::Archive(path, nullptr, {archive::OnDamage::refuse, kLockPatience}),
-      {.age = keep,
-       .secure = require_standing,
-       .is_meant = [&](const archive::Segment& each) { return names.contains(each.name().text()); },
-       .step = step});
 }
 
 void KeptArchive::scrub(const Step& step) {
