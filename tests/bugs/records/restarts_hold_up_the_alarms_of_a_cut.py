@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from rig import Simulation, require
-from rig.simulation import OF_LATENESS, OF_SERVICE, rows
+from rig.simulated import OF_LATENESS, OF_SERVICE, rows
 
 HEAL_S, WITHIN_S = 150, 30
 SCENARIO = Path(__file__).with_name("_alarms_among_restarts.toml")
@@ -16,5 +16,4 @@ def case(folder: Path) -> None:
         heal_ns = min(int(row["true_ns"]) for row in stamps) + HEAL_S * 10**9
         waits_s = [(int(row["archived_ns"]) - max(int(row["true_ns"]), heal_ns)) / 1e9 if row["archived_ns"]
                    else float("inf") for row in stamps if row["urgent"] == "1" and row["id"]]
-        require(max(waits_s) < 90, f"an alarm took {max(waits_s):.0f} s, which is worse than is known")
         require(max(waits_s) <= WITHIN_S, f"an alarm came {max(waits_s):.0f} s after its way had opened")
