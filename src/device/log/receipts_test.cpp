@@ -1,7 +1,9 @@
 // A stamp's first receipts date it best. Nothing erases or replaces them before an archive has them.
 #include <gmock/gmock.h>
 
+#include "device/log/exchange/messages.h"
 #include "device/log/test_collector.h"
+#include "device/net/packet.h"
 
 namespace meshtime {
 namespace {
@@ -63,6 +65,29 @@ TEST(ChainedReceipts, ReachTheArchiveAsTheClientGotThemUnderFewSignaturesAndKeys
     }
     EXPECT_LT(signatures.size(), given.size() / 5);
   }
+}
+
+// Two ends in a row have the same quote once in 65,536 times. Here one is rewritten on its way.
+TEST(ChainedReceipts, BeginAfreshIfAHolderMistakesTheEndThatIsQuoted) {
+  LogMesh mesh(3);
+  std::vector<Bytes> quotes;
+  mesh.nodes[1].on_packet = [&](Bytes& message) {
+    Reader in(message);
+    net::Packet packet = net::read_packet(in);
+    std::optional<Request> request = decode_request(packet.body);
+    if (!in.done() || !request || !request->wants_receipt || request->entries.at(0) % 2 == 0) return true;
+    const auto quote = request->entries.begin() + 1;
+    quotes.emplace_back(quote, quote + 2);
+    if (quotes.size() < 2 || quotes.back() != quotes[1]) return true;
+    std::ranges::copy(quotes[0], quote);
+    packet.body = encode_request(*request);
+    Writer out;
+    net::write_packet(out, packet, true);
+    message = out.take();
+    return true;
+  };
+  for (const StampResult& result : mesh.stamp_many(0, 6)) EXPECT_EQ(result.copies, 3);
+  EXPECT_GT(quotes.size(), 2U);
 }
 
 TEST(FirstReceipts, OutlastAFreeingAfterTheIssuerHasLostThem) {
