@@ -372,11 +372,12 @@ class MapTest(BrowserTest):
     def test_a_phone_and_a_print_have_the_map_and_every_new_alarm(self) -> None:
         self.raise_alarms(b"5\t%s\t%s" % (b"x" * 64, b"y" * 256),
                           *(b"%d\tmethane\tCH4 2.1%%" % device for device in range(1820, 1870, 10)))
-        page = self.open(360)
+        page = self.open(360, 640)
         below = page.run("return [...document.querySelectorAll('#alarms > p')].filter("
                          "(row) => row.getBoundingClientRect().bottom > innerHeight).length")
         page.tap("#seen")
-        self.assertRegex(page.text("#alarm-count"), f"^{below} new alarm" if below else "^Alarms in the last day: 6")
+        self.assertTrue(0 < below < 6, below)
+        self.assertRegex(page.text("#alarm-count"), f"^{below} new alarm")
         self.check_that_it_fits(page, 360)
         page.tap("#map")
         self.photograph(page, "360-map")
