@@ -22,7 +22,9 @@ Only the last was built. The file needs no lock, as lines are appended whole, an
 
 ## Cautions on last stamps
 
-A quarter of a battery's stamps get that caution for up to 70 s, which is why plain consumers were never told. Putting each in the set would double a quiet mine's lines. So only one that has lasted 70 s by the archive's own reach is a mark, or any in an archive that no gateway feeds. `--news` keeps the passing ones in memory, so both kinds of consumer have the same cursors.
+A quarter of a battery's stamps get that caution for up to 70 s, which is why plain consumers were never told. Putting each in the set would double a quiet mine's lines. So only one that has lasted 70 s by the archive's own reach is a mark, or any in an archive that no gateway feeds. `--news` keeps the others in memory, so both kinds of consumer have the same cursors.
+
+At first every lasting caution was told. But each crash leaves one, so a storm of restarts gave 20 such lines among 2,167 events, and two of the tests' own consumers took them for repeats. Now a plain consumer is told only if the device has not stamped since, as when it is buried. So it still misses the caution on the last stamps before a restart, which `timeline` has.
 
 ## A locked catalogue
 

@@ -42,21 +42,40 @@ std::map<StampId, bool> doubted_of(DeviceId device, const Verdicts& verdicts, co
   return doubted;
 }
 
+/// The least that the time of its newest stamp can be.
+MeshTime newest_stamp_of(DeviceId device, Volume& volume) {
+  MeshTime newest;
+  for (const LogSpan& span : volume.logs(device)) {
+    const auto entry =
+        span.log.stream == Stream::stamps ? volume.entry(span.log, span.end - 1) : std::nullopt;
+    if (const auto when =
+            entry && !entry->stamps.empty() ? rough_interval(entry->stamps.back().answer) : std::nullopt)
+      newest = std::max(newest, when->earliest);
+  }
+  return newest;
+}
+
 /// `reached` is how far gateways have fed the archive, if any do.
 std::map<StampId, bool> last_stamps_of(DeviceId device, const Verdicts& verdicts, const Archive& archive,
                                        std::optional<MeshTime> reached) {
   std::map<StampId, bool> ids;
+  if (std::ranges::none_of(verdicts.dossier().findings(), is_of_last_stamps)) return ids;
+  Volume volume = archive.volume(device);
+  const MeshTime newest = newest_stamp_of(device, volume);
+  std::map<LogId, MeshTime> ends;
   const auto take = [&](const Entry& entry) {
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
-      const auto when = rough_interval(entry.stamps[index].answer);
-      ids.emplace(StampId{entry.log, entry.seq, index},
-                  !reached || !when || when->latest < *reached - kLastStampsSettle);
+      ids[{entry.log, entry.seq, index}];
+      if (const auto when = rough_interval(entry.stamps[index].answer))
+        ends[entry.log] = std::max(ends[entry.log], when->latest);
     }
   };
   for (const Finding& finding : verdicts.dossier().findings()) {
     if (is_of_last_stamps(finding))
-      archive.volume(device).walk({finding.log, finding.first, finding.last + 1}, {.on_entry = take});
+      volume.walk({finding.log, finding.first, finding.last + 1}, {.on_entry = take});
   }
+  for (auto& [id, is_gone] : ids)
+    is_gone = ends[id.log] >= newest && (!reached || ends[id.log] < *reached - kLastStampsSettle);
   return ids;
 }
 

@@ -25,7 +25,8 @@ class Docket {
   [[nodiscard]] bool covers(std::uint64_t count) const { return count <= count_; }
   /// Each with whether that is for more than its other tries.
   [[nodiscard]] const std::map<StampId, bool>& doubted() const { return doubted_; }
-  /// Those that have the caution on a start's last stamps, each with whether it is likely to last.
+  /// Those that have the caution on a start's last stamps, each with whether its device seems
+  /// gone: it has made no stamp since, and is not merely quiet.
   [[nodiscard]] const std::map<StampId, bool>& last_stamps() const { return last_stamps_; }
 
  private:

@@ -67,7 +67,7 @@ std::optional<Revision> Revisions::on_try(const Arrived& again, const StampId& e
 bool Revisions::stands(const Mark& mark) const {
   if (mark.matter == Matter::doubt) return docket_.doubted().contains(mark.id);
   const auto found = docket_.last_stamps().find(mark.id);
-  return found != docket_.last_stamps().end() && found->second;
+  return found != docket_.last_stamps().end() && (found->second || told_.has(mark));
 }
 
 bool Revisions::has_passing_news(const Mark& mark) const {
@@ -92,7 +92,7 @@ bool Revisions::review(const inquiry::CoverBook& covers) {
     if (stands(mark) != told_.has(mark) || has_passing_news(mark)) changed.insert(mark);
   };
   for (const auto& [id, is_charged] : docket_.doubted()) weigh({Matter::doubt, id});
-  for (const auto& [id, is_lasting] : docket_.last_stamps()) weigh({Matter::last_stamp, id});
+  for (const auto& [id, is_gone] : docket_.last_stamps()) weigh({Matter::last_stamp, id});
   for (const auto& [mark, count] : told_.marks()) weigh(mark);
   for (const Mark& mark : in_this_run_) weigh(mark);
   suspects_.assign(changed.begin(), changed.end());

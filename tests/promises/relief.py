@@ -77,8 +77,9 @@ class Relief(Surface):
         lines = [json.loads(line) for line in ended.lines]
         if ended.exit_code is not None:
             self._seen.mishaps.append(f"`events` ended with {ended.exit_code} beside retirement: {ended.complaint!r}")
-        self._seen.runs.append(Run(after.get("id"), [line["id"] for line in lines], bool(ended.complaint)))
-        self._read_last = lines[-1] if lines else after
+        self._seen.runs.append(Run(after.get("id"), [line["id"] for line in lines if line["kind"] != "caution"],
+                                   bool(ended.complaint)))
+        self._read_last = next((line for line in reversed(lines) if line["kind"] != "caution"), after)
 
     def _finish(self) -> None:
         """Each mirror may have the only copy of something, so the first collects the second."""

@@ -111,7 +111,7 @@ def readings_and_alarms(seen: Seen) -> Iterator[Breach]:
 
 
 def stream(seen: Seen) -> Iterator[Breach]:
-    lines = Counter(line["label"] for line in seen.streamed)
+    lines = Counter(line["label"] for line in seen.streamed if line.get("kind") != "caution")
     yield from (Breach(4, "streamed_twice", label) for label, count in lines.items() if count > 1)
     yield from (Breach(4, "not_streamed", label) for label in seen.owed_to_stream - lines.keys())
     by_id = {issue.id: (event, issue) for event, issue in seen.stamps()}

@@ -40,5 +40,7 @@ def follow(host: Host) -> None:
         events = start(subprocess.PIPE, "events", archive, "--follow", *(["--after", cursor] if cursor else []))
         for line in events.stdout or []:
             event = json.loads(line)
+            if event.get("kind") == "caution":
+                continue
             out.add(Broke(host.true(), event["error"]) if "error" in event else streamed(host, event))
         out.add(Broke(host.true(), f"`events` ended with {events.wait()}"))

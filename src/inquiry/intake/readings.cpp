@@ -179,14 +179,15 @@ Finding unread_part(DeviceId gateway, const Roster& roster, std::string_view how
 }
 
 void find_replaced_units(DeviceId gateway, const Extent& read, const Roster& roster,
-                         std::vector<Finding>& findings) {
+                         const std::optional<Interval<MeshTime>>& stamping, std::vector<Finding>& findings) {
   for (const MeshTime replaced : replacements_of(gateway, roster)) {
     const auto later = read.reaches.upper_bound(replaced.ns);
     const auto [time, noted] =
         later == read.reaches.begin() ? std::pair<const Nanos, Nanos>() : *std::prev(later);
     const bool is_abandoned = read.abandoned_units.contains(replaced.ns);
     // One that has heard of the update notes its very time, and takes no more.
-    const bool is_open = read.slack == 0 && !is_abandoned && noted != replaced.ns &&
+    const bool is_open = read.slack == 0 && !is_abandoned && stamping &&
+                         noted < stamping->latest.ns - kOldestNote && noted != replaced.ns &&
                          !read.idlings.contains(noted + kOldestNote);
     if (time == replaced.ns && !is_open) continue;
     findings.push_back(
@@ -210,7 +211,7 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
     const bool is_open = left < kAllTime.latest && read.may_have_gone_on();
     if (time >= read.owed &&
         (!stamping || time >= stamping->latest.ns - kOldestNote || (read.covers(left) && !is_open))) {
-      find_replaced_units(gateway, read, *archive.roster(), findings);
+      find_replaced_units(gateway, read, *archive.roster(), stamping, findings);
       continue;
     }
     findings.push_back(unread_part(gateway, *archive.roster(),
@@ -218,7 +219,7 @@ void find_stale_gateways(const Archive& archive, std::vector<Provenance> sources
                                    {{time}, is_open ? kAllTime.latest : std::max(left, MeshTime{time})},
                                    read.is_abandoned && left < kAllTime.latest));
     // An earlier unit's archive is another.
-    if (read.is_abandoned) find_replaced_units(gateway, read, *archive.roster(), findings);
+    if (read.is_abandoned) find_replaced_units(gateway, read, *archive.roster(), stamping, findings);
   }
 }
 
