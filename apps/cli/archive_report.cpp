@@ -183,7 +183,7 @@ Facts custody_facts(const Archive& archive) {
   for (const Seal& seal : seals_of(archive)) {
     // A gateway or a mirror adds records with no new source.
     const bool grown =
-        std::ranges::any_of(sources, is_a_gateway) || (seal.manifest && seal.manifest->sources != sources);
+        archive.is_a_gateways() || (seal.manifest && seal.manifest->sources != sources);
     facts.emplace_back("Sealed as root", describe_root(seal.folder.filename(), seal.countersignature) +
                                              (grown ? "; it does not cover what was collected later" : ""));
   }
