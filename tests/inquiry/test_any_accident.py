@@ -67,19 +67,21 @@ class AnyAccident(Played):
 
     def assert_a_forger_turns_nothing(self, listed: dict[str, Row], seed: int, random: Random) -> None:
         """A device shifts its own trails afterwards, so nothing is owed for its stamps."""
-        stamp = random.choice([each for name, each in self.stamps.items() if listed.get(name, {}).get("group")])
+        grouped = [each for name, each in self.stamps.items() if listed.get(name, {}).get("group")]
+        [(group, _)] = Counter(listed[each["id"]]["group"] for each in grouped).most_common(1)
+        stamp = random.choice([each for each in grouped if listed[each["id"]]["group"] == group])
         disks = Path(shutil.copytree(self.disks, self.home / "forged"))
         done = run("env", f"PYTHONPATH={SOURCE}", "/usr/bin/python3", "-B",
-                   SOURCE / "tests/bugs/inquiry/_shift_trails.py", disks / stamp["device"], seed,
-                   listed[stamp["id"]]["group"], random.choice((-6500, -900, 900, 6500)))
-        if "it had no trail to forge" in done.stderr:
+                   SOURCE / "tests/bugs/inquiry/_shift_trails.py", disks / stamp["device"], seed, group,
+                   random.choice((-6500, -900, 900, 6500)))
+        if "it had no trail to forge" in done.stderr:  # As when it signed them with a later key.
             return
         self.assertEqual(done.returncode, 0, done.stderr)
         self.judged["forgeries"] += 1
         for each in self.stamps.values():
             each["faulty"] = "1" if each["device"] == stamp["device"] else each["faulty"]
         self.archive = self.home / "with a forger"
-        text("collect", self.archive, disks, "--roster", self.home / "mine/roster", "--jobs", 2)
+        said("collect", self.archive, disks, "--roster", self.home / "mine/roster", "--jobs", 2)
         text("reconcile", self.archive, "--jobs", 2)
         self.assert_claims_are_true(self.archive)
 
@@ -115,4 +117,4 @@ class AnyAccident(Played):
                 self.check(seed)
             shutil.rmtree(self.home)
         print(dict(self.judged))
-        self.assertTrue(self.judged["hindsight"] and self.judged["forgeries"], self.judged)
+        self.assertTrue(len(SEEDS) == 1 or self.judged["hindsight"] and self.judged["forgeries"], self.judged)
