@@ -9,6 +9,7 @@ meshtime_program(meshtime
   mt_provision
   mt_record
   mt_stream
+  mt_timekeeper
   mt_utc
 )
 target_compile_definitions(meshtime PRIVATE MESHTIME_VERSION="${PROJECT_VERSION}")

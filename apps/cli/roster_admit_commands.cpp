@@ -6,6 +6,7 @@
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "enrolment.h"
+#include "era_check.h"
 #include "host/os/files.h"
 #include "host/os/host_clock.h"
 #include "output.h"
@@ -130,6 +131,7 @@ std::optional<int> admit_those_heard(const Arguments& arguments, Admission& admi
   if (mine.is_draft())
     throw BadInput("the roster is a draft: `meshtime roster enrol` the first devices, and seal it");
   const auto running = RunningDevice::find(arguments.device(), mine.roster());
+  if (running) require_no_era_ahead(mine.roster(), arguments.device(), running.get());
   const std::optional<KnownKeys> asking = keys_asking(arguments, running.get());
   if (!asking && admission.may_wait()) return std::nullopt;  // The gateway is restarting.
   admission.found_gateway = asking.has_value();

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "era_check.h"
 #include "host/ipc/connection.h"
 #include "host/os/files.h"
 #include "host/provision/folder.h"
@@ -48,31 +49,6 @@ void require_no_old_daemon(const fs::path& folder) {
       "the running daemon refuses this command, as one of an earlier release does: restart it first");
 }
 
-/// The era that the device is in, or 0 if that is not known.
-std::uint32_t era_in(const fs::path& folder, RunningDevice* daemon) try {
-  return (daemon != nullptr ? daemon->roster() : roster_or_its_copy(folder))->era().number;
-} catch (const std::runtime_error&) {
-  return 0;
-}
-
-// Away from the mine, nothing has checked the clock that dated it.
-void require_no_leap(const fs::path& folder, const Roster& roster) {
-  if (roster.era().number == 0) return;
-  const auto daemon = RunningDevice::find(folder, roster);
-  if (era_in(folder, daemon.get()) >= roster.era().number) return;
-  const TrueTime date = roster.era().date;
-  const Answer now = daemon ? daemon->now() : Answer{};
-  const bool has_a_time = now.interval || now.group_interval || now.true_interval;
-  const Nanos lead = has_a_time ? daemon->lead_of(date).value_or(0) : date - calendar_now();
-  if (lead < RunningDevice::kLeap) return;
-  throw BadInput(fmt::format(
-      "nothing is installed, as its new era is dated {}, which is {} s ahead of {}. "
-      "That could never be taken back. Set the authority's clock and sign another era, "
-      "or if the date is right, add --era-ahead",
-      zone().format(date.ns), lead / kSecond,
-      has_a_time ? "this device's time" : "this host's date, and the device has no time to check it by"));
-}
-
 int run_install(const Arguments& arguments) {
   const fs::path folder = arguments.device();
   const RosterPtr roster = load_roster(arguments.text("ROSTER"));
@@ -90,12 +66,13 @@ int run_install(const Arguments& arguments) {
   if (!device)
     throw BadInput(fmt::format("this device's key, {}, is not in that roster: enrol it first", to_hex(key)));
   require_no_old_daemon(folder);
-  if (!arguments.has("--era-ahead")) require_no_leap(folder, *roster);
+  if (!arguments.has("--era-ahead") && roster->era().number > 0)
+    require_no_era_ahead(*roster, folder, RunningDevice::find(folder, *roster).get());
   const bool was_asking = is_asking_to_join(folder);
   update_folder(folder, *roster);
   const std::uint32_t saved = load_roster(folder / kRosterFile)->version();
   const auto daemon = RunningDevice::find(folder, *roster);
-  const std::uint32_t running = daemon ? daemon->offer(*roster) : 0;
+  const std::uint32_t running = daemon ? daemon->offer(*roster, roster_format::kFirstVersion) : 0;
   if (arguments.json()) {
     print(Json::object()
               .set("device", *device)
@@ -124,7 +101,7 @@ void add_roster_device_commands(Commands& commands) {
        {{"ROSTER", Parameter::required, "A copy of the mine's roster file"},
         {"--authority", Parameter::optional, "Refuse a roster that this public key did not sign"},
         {"--era-ahead", Parameter::flag,
-         "Take a new era that is dated ahead of the device's time, or if it has none, of this host's date"}},
+         "Take a new era that is dated ahead of the device's time, or if it has none, of its last"}},
        run_install});
 }
 

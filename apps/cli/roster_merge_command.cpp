@@ -18,7 +18,7 @@ RosterPtr fetch_other_branch(Seating& seating, Nanos timeout) {
   RunningDevice& device = seating.device();
   if (RosterPtr held = device.roster(); !includes(seating.mine.roster(), *held)) return held;
   seating.install();
-  seating.take_census();
+  seating.take_census(RunningDevice::Among::all);
   seating.tell("Waiting for the other branch to arrive by radio.");
   for (const HostTime deadline = host_now() + timeout;;
        std::this_thread::sleep_for(std::chrono::seconds(1))) {

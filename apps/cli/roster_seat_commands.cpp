@@ -80,7 +80,7 @@ int run_reseat(const Arguments& arguments) {
 int run_new_era(const Arguments& arguments) {
   Seating seating(arguments);
   Mine& mine = seating.mine;
-  seating.install();
+  seating.install_up_to_era_ahead();
   mine.commit(seating.with_new_era(mine.roster()));
   mine.note_seats_fair();
   return report_change(arguments, mine, describe_era(mine.roster()), mine.roster().voters(),

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/base/error.h"
+#include "era_check.h"
 #include "host/monitor/ask_mine.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
@@ -15,7 +16,7 @@ namespace meshtime::cli {
 namespace {
 
 constexpr Nanos kPatience = 30 * kSecond;
-constexpr int kCensusTries = 3;
+constexpr int kCensusTries = 4;
 constexpr std::size_t kOfferBytes = std::size_t{64} << 10U;
 
 std::unique_ptr<RunningDevice> connect(const std::filesystem::path& folder) try {
@@ -77,10 +78,11 @@ std::optional<ipc::Newcomers> RunningDevice::newcomers() {
   return std::move(*heard);
 }
 
-std::uint32_t RunningDevice::offer(const Roster& roster) {
+std::uint32_t RunningDevice::offer(const Roster& roster, std::uint32_t confirmed) {
   const RosterPtr held = this->roster();
   if (includes(*held, roster)) return held->version();
   if (!includes(roster, *held)) refuse(*held, roster);
+  require_no_era_ahead(roster, folder_, this, confirmed);
   Writer updates;
   for (std::uint32_t version = last_shared_version(roster, *held) + 1; version <= roster.version();
        ++version) {
@@ -96,20 +98,27 @@ void RunningDevice::require_follower_of(const Roster& roster) {
   if (const RosterPtr held = this->roster(); !includes(roster, *held)) refuse(*held, roster);
 }
 
-CensusReport RunningDevice::census(const Mine& mine, TrueTime now) {
+CensusReport RunningDevice::census(const Mine& mine, TrueTime now, Among among) {
   const Roster& roster = mine.roster();
   auto report = call<CensusReport>(ipc::AskCensus{});
   // A device that has restarted learns the last number only from its neighbours' answer to a lower one.
   for (int tries = 0; tries < kCensusTries; ++tries) {
-    const std::uint64_t number = std::max(static_cast<std::uint64_t>(now.ns), report.number + 1);
+    const std::optional<GroupId> asked = among == Among::all ? std::nullopt : group();
+    const std::uint64_t number =
+        census_number(std::max(static_cast<std::uint64_t>(now.ns), report.number), asked);
     report = call<CensusReport>(ipc::AskCensus{mine.authority(now).call_census(roster, number)});
     while (!report.finished && report.number == number) {
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
       report = call<CensusReport>(ipc::AskCensus{});
     }
-    if (report.number == number) return report;
+    if (report.number == number && (among == Among::all || group() == asked)) return report;
   }
-  throw NotProven("somebody else called a census meanwhile: try again");
+  throw NotProven("the device keeps changing its group, or somebody else is calling a census: try again");
+}
+
+std::optional<GroupId> RunningDevice::group() {
+  const Answer answer = now();
+  return answer.group_interval ? std::optional(answer.group) : std::nullopt;
 }
 
 Answer RunningDevice::now() { return call<Answer>(ipc::Now{}); }

@@ -4,6 +4,8 @@
 
 #include "common/base/error.h"
 #include "device/roster/rules.h"
+#include "era_check.h"
+#include "host/provision/unite.h"
 #include "newest_roster.h"
 #include "output.h"
 
@@ -39,6 +41,14 @@ std::vector<DeviceId> seated_among(const Roster& roster, std::vector<DeviceId> d
   return devices;
 }
 
+std::vector<DeviceId> answerers(const CensusReport& census, const Roster& roster) {
+  std::vector<DeviceId> devices;
+  for (const Bytes& answer : census.answers) {
+    if (const auto device = census_answerer(answer, census.number, roster)) devices.push_back(*device);
+  }
+  return devices;
+}
+
 }  // namespace
 
 Seating::Seating(const Arguments& arguments, Mine open)
@@ -58,19 +68,45 @@ Seating::Seating(const Arguments& arguments, Purpose purpose)
 
 std::vector<DeviceId> Seating::alive(const Roster& roster) {
   if (is_told()) return named_devices(arguments_, "--alive", mine.roster());
-  if (!counted_ || host_now() - *counted_ >= kCensusLasts) take_census();
-  std::vector<DeviceId> devices;
-  for (const Bytes& answer : census_.answers) {
-    if (const auto device = census_answerer(answer, census_.number, roster)) devices.push_back(*device);
-  }
-  return devices;
+  if (!counted_ || host_now() - *counted_ >= kCensusLasts ||
+      (among_ == RunningDevice::Among::its_group && device_->group() != group_))
+    take_census(among_);
+  return answerers(census_, roster);
 }
 
-void Seating::take_census() {
+void Seating::take_census(RunningDevice::Among among) {
   RunningDevice& asked = device();
   tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
-  census_ = asked.census(mine, calendar_now());
+  census_ = asked.census(mine, calendar_now(), among);
   counted_ = host_now();
+  among_ = among;
+  group_ = asked.group();
+}
+
+bool Seating::install() {
+  return device_ && device_->offer(mine.roster(), era_signed_) >= mine.roster().version();
+}
+
+void Seating::install_up_to_era_ahead() {
+  if (!device_) return;
+  const Roster& roster = mine.roster();
+  const auto ahead = find_era_ahead(roster, arguments_.device(), device_.get());
+  device_->offer(*roster.at_version(ahead ? ahead->version - 1 : roster.version()));
+}
+
+// The new era would cross to them by any link, and its voters' time would not.
+void Seating::require_no_quorum_outside(const Roster& roster) {
+  if (is_told() || among_ == RunningDevice::Among::all || !group_) return;
+  const std::size_t inside = live_voters(roster, answerers(census_, roster));
+  if (live_voters(roster, all_devices(roster)) < inside + roster.quorum()) return;
+  tell("Asking again, beyond this device's group.");
+  const CensusReport all = device_->census(mine, calendar_now(), RunningDevice::Among::all);
+  const std::size_t reached = live_voters(roster, answerers(all, roster));
+  if (reached < inside + roster.quorum()) return;
+  throw NotProven(fmt::format(
+      "nothing is signed, as {} voters answer from outside this device's group, and a quorum is {}. An era "
+      "begun here would take their time away. Use a --device among them, or name the new voters with --alive",
+      reached - inside, roster.quorum()));
 }
 
 void Seating::require_one_history() {
@@ -94,12 +130,52 @@ TrueTime Seating::checked_now() {
 RosterPtr Seating::with_new_era(const Roster& roster, const Roster* branch) {
   const TrueTime checked = era_date(roster);
   const HostTime then = host_now();
+  // Devices of different eras are in different groups, which the merge unites.
+  const bool unites_eras = branch != nullptr && branch->era().id() != roster.era().id();
+  const auto among = unites_eras ? RunningDevice::Among::all : RunningDevice::Among::its_group;
+  if (std::exchange(among_, among) != among) counted_.reset();
   const std::vector<DeviceId> voters = draw_voters(roster, alive(roster));
   if (branch == nullptr && !is_told()) require_one_history();
   if (voters.empty())
     throw NotProven("no fixed device in good standing is alive with a disk that works, so nobody could vote");
-  const RosterAuthority signer = mine.authority(checked + (host_now() - then));
-  return branch != nullptr ? signer.merge(roster, *branch, voters) : signer.new_era(roster, voters);
+  require_no_quorum_outside(roster);
+  const TrueTime date = checked + (host_now() - then);
+  const auto aside = branch != nullptr ? std::nullopt : era_to_set_aside(roster, date);
+  RosterPtr next = aside               ? with_era_set_aside(roster, *aside, date, voters)
+                   : branch != nullptr ? mine.authority(date).merge(roster, *branch, voters)
+                                       : mine.authority(date).new_era(roster, voters);
+  era_signed_ = next->version();
+  return next;
+}
+
+std::optional<std::uint32_t> Seating::era_to_set_aside(const Roster& roster, TrueTime date) {
+  if (device_) {
+    const auto ahead = find_era_ahead(roster, arguments_.device(), device_.get());
+    return ahead ? std::optional(ahead->version) : std::nullopt;
+  }
+  for (const std::uint32_t version : versions_that_begin_eras(roster)) {
+    if (roster.at_version(version)->era().date - date >= RunningDevice::kLeap) return version;
+  }
+  return std::nullopt;
+}
+
+// The history parts just before that era, signs the later changes again, and merges the rest as a branch.
+// To drop it instead would fork the mine, if any device has taken it after all.
+RosterPtr Seating::with_era_set_aside(const Roster& roster, std::uint32_t version, TrueTime date,
+                                      std::span<const DeviceId> voters) const {
+  const RosterPtr before = roster.at_version(version - 1);
+  const std::string era = fmt::format("era {}, which is dated {},", roster.at_version(version)->era().number,
+                                      zone().format(roster.at_version(version)->era().date.ns));
+  if (before->signer() != roster.signer()) {
+    warn(era + " stays in the roster, as the key that was replaced signed it. If it was never installed, "
+               "`recover` again from a device's roster");
+    return mine.authority(date).new_era(roster, voters);
+  }
+  warn(era + " is set aside, so that no device begins it");
+  const United united =
+      unite([&](std::optional<TrueTime> effective) { return mine.authority(date, effective); }, before,
+            roster.at_version(roster.version()));
+  return mine.authority(date).merge(*united.roster, roster, voters);
 }
 
 void Seating::tell(const std::string& progress) const {
@@ -205,11 +281,10 @@ void guard_seat(const Arguments& arguments, const Mine& mine, DeviceId device, b
         "--device, which can count the voters");
   }
   if (!is_new_unit && running->now().status == Status::synchronized) return;
-  const CensusReport census = running->census(mine, calendar_now());
+  const CensusReport census = running->census(mine, calendar_now(), RunningDevice::Among::its_group);
   std::set<DeviceId> absent(roster.voters().begin(), roster.voters().end());
-  for (const Bytes& answer : census.answers) {
-    if (const auto voter = census_answerer(answer, census.number, roster); voter && voter != device)
-      absent.erase(*voter);
+  for (const DeviceId voter : answerers(census, roster)) {
+    if (voter != device) absent.erase(voter);
   }
   // So many may have been replaced with nobody to ask, and their old units are as silent as the rest.
   const auto replaced = static_cast<std::size_t>(std::ranges::count_if(roster.voters(), [&](DeviceId voter) {

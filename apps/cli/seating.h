@@ -19,16 +19,19 @@ class Seating {
   [[nodiscard]] bool is_told() const { return arguments_.has("--alive"); }
   [[nodiscard]] bool can_count() const { return device_ || is_told(); }
   /// The devices that could vote with a key that is live in `roster`: by the operator's word, or by a fresh
-  /// census.
+  /// census of the running device's group.
   std::vector<DeviceId> alive(const Roster& roster);
-  void take_census();
+  void take_census(RunningDevice::Among among);
   /// Throws if the device knows of another branch, whose devices answer a census but take no update.
   void require_one_history();
   /// Now, by this computer's clock or --date, within the device's bounds. Throws if that is plainly wrong.
   TrueTime checked_now();
   /// Gives the roster to the running device. False if there is none.
-  bool install() { return device_ && device_->offer(mine.roster()) >= mine.roster().version(); }
-  /// It begins with the merge of a `branch`, if one is given. Does not save the result.
+  bool install();
+  /// The same, but it stops before any era that the device would refuse.
+  void install_up_to_era_ahead();
+  /// It begins with the merge of a `branch`, if one is given. Does not save the result. An earlier era that
+  /// is dated ahead, and may not have been installed, is set aside, so that no device begins it on the way.
   RosterPtr with_new_era(const Roster& roster, const Roster* branch = nullptr);
   void tell(const std::string& progress) const;
   /// Throws BadInput if none runs.
@@ -39,12 +42,20 @@ class Seating {
  private:
   TrueTime era_date(const Roster& roster);
   void require_no_leap(TrueTime date);
+  void require_no_quorum_outside(const Roster& roster);
+  /// The version that begins the first era which no device should pass through, on its way to one of `date`.
+  std::optional<std::uint32_t> era_to_set_aside(const Roster& roster, TrueTime date);
+  [[nodiscard]] RosterPtr with_era_set_aside(const Roster& roster, std::uint32_t version, TrueTime date,
+                               std::span<const DeviceId> voters) const;
 
   const Arguments& arguments_;
   std::unique_ptr<RunningDevice> device_;
   HostTime began_ = host_now();
   CensusReport census_;
   std::optional<HostTime> counted_;
+  RunningDevice::Among among_ = RunningDevice::Among::its_group;
+  std::optional<GroupId> group_;  ///< The device's, at the census.
+  std::uint32_t era_signed_ = roster_format::kMaxVersion + 1;  ///< The version of one that it has dated.
 };
 
 std::string describe_era(const Roster& roster);

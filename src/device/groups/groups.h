@@ -47,6 +47,7 @@ class Groups {
   void poll(const Roster& roster, const KeyPair& key, std::vector<Message>& out, Counter now);
 
   [[nodiscard]] const Datum* followed() const { return allegiance_.followed(); }
+  [[nodiscard]] const Peers& peers() const { return peers_; }
   [[nodiscard]] Counter joined() const { return allegiance_.joined(); }
 
  private:

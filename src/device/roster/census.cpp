@@ -28,6 +28,16 @@ constexpr Nanos kLongestInGaps = 3000;
 constexpr Nanos kWaitForEachHalving = 2 * kSecond;
 constexpr Nanos kWaitForUpdate = kSecond / 2;
 
+// A number that ends in this mark is for one group, whose tag comes before it. Release 0.7 relays no other
+// form of call, and takes these for a census of all.
+constexpr std::uint16_t kOneGroupMark = 0x6E5A;
+
+std::uint32_t ending_for(const GroupId& group) {
+  return static_cast<std::uint32_t>(mix(group.high ^ group.low) << 16U) | kOneGroupMark;
+}
+
+bool is_of_one_group(std::uint64_t number) { return static_cast<std::uint16_t>(number) == kOneGroupMark; }
+
 /// The least time between two of a device's frames: about 1% of the air.
 Nanos frame_gap(const Roster& roster) {
   return std::max(50 * kMillisecond, 80 * roster.rules().ratings.air_time(80));
@@ -81,6 +91,10 @@ Parsed parse(ByteView body, const Roster& roster) {
 
 }  // namespace
 
+std::uint64_t census_number(std::uint64_t last, const std::optional<GroupId>& group) {
+  return ((last >> 32U) + 1) << 32U | (group ? ending_for(*group) : 0);
+}
+
 Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster,
                   std::span<const DeviceId> named) {
   Writer body;
@@ -126,7 +140,9 @@ void Census::keep(DeviceId device, const Roster& roster, Uptime now, Make make) 
   last_news_ = std::max(last_news_, now);
 }
 
-bool Census::on_message(ByteView body, const Roster& roster, Uptime now) {
+bool Census::on_message(ByteView body, const Roster& roster, Uptime now, bool from_outsider) {
+  // A neighbour that runs 0.7 answers whatever its group, and passes on all that it hears.
+  if (from_outsider && is_of_one_group(number_) && Reader(body).byte() != kCall) return false;
   for (Item& item : items_) {
     if (!std::equal(body.begin(), body.end(), item.bytes.begin(), item.bytes.end())) continue;
     if (item.bytes.front() == kAnswer && item.due != Uptime::never() && ++item.heard >= kEnoughHeard)
@@ -141,7 +157,7 @@ bool Census::on_message(ByteView body, const Roster& roster, Uptime now) {
     is_new ? on_call(body, parsed.number, roster, now) : remind(roster, now);
     return is_new;
   }
-  if (items_.empty() || now >= ends_) return false;
+  if (!takes_part_ || now >= ends_) return false;
   if (parsed.kind == kAnswer && parsed.number == number_) {
     keep(parsed.device, roster, now, [&]() -> std::optional<Bytes> {
       if (!census_answerer(body, number_, roster)) return std::nullopt;
@@ -155,14 +171,26 @@ bool Census::on_message(ByteView body, const Roster& roster, Uptime now) {
 void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, Uptime now) {
   number_ = number;
   signer_ = roster.signer();
-  items_ = {{.bytes = {body.begin(), body.end()}, .due = now + random_.below(frame_gap(roster))}};
+  items_ = {{.bytes = {body.begin(), body.end()}}};
+  summary_at_ = Uptime::never();
+  last_news_ = now + turn_of(roster.size());
+  ends_ = last_news_ + kLongestInGaps * frame_gap(roster);
+  take_part(roster, now);
+}
+
+void Census::take_part(const Roster& roster, Uptime now) {
+  takes_part_ =
+      !is_of_one_group(number_) || (group_ && ending_for(*group_) == static_cast<std::uint32_t>(number_));
+  if (!takes_part_) {
+    answer_at_ = now < ends_ ? now + kSecond : Uptime::never();
+    return;
+  }
+  items_.front().due = now + random_.below(frame_gap(roster));
   const Digest ticket = ticket_of(roster.authority(), device_, roster.scheme());
   const std::uint64_t rank = std::uint64_t{Reader(ticket).word<std::uint32_t>()} * roster.size() >> 32U;
   // The call goes ahead alone, so that nothing gets in its way.
   answer_at_ = now + kCallSendings * frame_gap(roster) +
                (is_asked_after(device_, roster) ? 0 : turn_of(rank)) + random_.below(kSecond);
-  last_news_ = now + turn_of(roster.size());
-  ends_ = last_news_ + kLongestInGaps * frame_gap(roster);
 }
 
 // The caller's device may have restarted, and would take silence for death. Anybody can replay a call, so
@@ -175,7 +203,7 @@ void Census::remind(const Roster& roster, Uptime now) {
 }
 
 void Census::on_neighbour_behind(const Roster& roster, Uptime now) {
-  if (items_.empty() || now >= ends_) return;
+  if (!takes_part_ || now >= ends_) return;
   Item& call = items_.front();
   call.sent = 0;
   call.due = std::min(call.due, now + kWaitForUpdate + frame_gap(roster));
@@ -241,6 +269,7 @@ std::optional<Bytes> Census::next_message(const Roster& roster, Uptime now) {
 
 void Census::on_timer(const Credentials& own, bool is_able, Uptime now, std::vector<Message>& out) {
   const Roster& roster = *own.roster;
+  if (now >= answer_at_ && !takes_part_) take_part(roster, now);
   if (now >= answer_at_) {
     answer_at_ = Uptime::never();
     summarize_soon(roster, now);

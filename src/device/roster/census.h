@@ -24,6 +24,9 @@ struct CensusReport {
   std::vector<Bytes> answers;
 };
 
+/// A number above `last`, for a census of the devices that follow `group`, or else of all. A message crosses
+/// a single link and time does not, so only those of one group can vote together.
+std::uint64_t census_number(std::uint64_t last, const std::optional<GroupId>& group);
 /// A call, which devices follow if `number` is above that of the last one that they heard from its signer.
 /// It asks after the voters, and up to `kMaxVoters` devices that are `named`.
 Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster,
@@ -35,13 +38,14 @@ std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, c
 /// on the answers of those that were asked after, and of the `kMaxVoters` lowest tickets that it has met. So
 /// each device comes to know the draw among all the devices that it can reach, and no liar can make a dead
 /// one seem alive. Devices tell each other what they hold, ever more rarely while they agree, and send again
-/// what a neighbour lacks.
+/// what a neighbour lacks. In a census of one group, a device takes no part until it follows that.
 class Census {
  public:
   Census(DeviceId device, std::uint64_t seed) : device_(device), random_(seed) {}
 
   /// The body of a `MessageKind::roster` message, untrusted. True for a new call.
-  bool on_message(ByteView body, const Roster& roster, Uptime now);
+  bool on_message(ByteView body, const Roster& roster, Uptime now, bool from_outsider = false);
+  void set_group(const std::optional<GroupId>& followed) { group_ = followed; }
   /// A neighbour has an older roster, in which the call's signer may be unknown. It is called again.
   void on_neighbour_behind(const Roster& roster, Uptime now);
   /// Appends whatever is due to `out`. Only a device that `is_able` to vote answers.
@@ -66,6 +70,8 @@ class Census {
   void keep(DeviceId device, const Roster& roster, Uptime now, Make make);
   [[nodiscard]] bool is_asked_after(DeviceId device, const Roster& roster) const;
   void on_call(ByteView body, std::uint64_t number, const Roster& roster, Uptime now);
+  /// Passes the call on and plans its answer, or if it is not asked, looks again later.
+  void take_part(const Roster& roster, Uptime now);
   /// Answers an older call with the latest.
   void remind(const Roster& roster, Uptime now);
   void on_summary(ByteView body, const Roster& roster, Uptime now);
@@ -78,9 +84,11 @@ class Census {
   std::uint64_t number_ = 0;
   std::optional<PublicKey> signer_;  ///< Of that call.
   std::vector<DeviceId> named_;      ///< In it.
+  std::optional<GroupId> group_;
+  bool takes_part_ = false;
   Uptime remind_at_;
   std::vector<Item> items_;  ///< The call, then at most three times `kMaxVoters` answers, by ticket.
-  Uptime answer_at_ = Uptime::never();
+  Uptime answer_at_ = Uptime::never();  ///< Or to look again whether it takes part.
   Uptime summary_at_ = Uptime::never();
   int calm_summaries_ = 0;  ///< Turns since the last sign of disagreement.
   int agreeing_ = 0;        ///< Summaries like its own, heard since its last turn.

@@ -94,6 +94,31 @@ TEST(Census, CountsNoDeviceThatCannotVote) {
   EXPECT_THAT(take_census(mesh, 1), testing::UnorderedElementsAre(0, 1, 3));
 }
 
+TEST(Census, OfOneGroupLeavesOutTheRest) {
+  TestMesh mesh(9, 3, 0.1);
+  const auto follow = [&](DeviceId first_of_other) {
+    for (DeviceId device = 0; device < 9; ++device) mesh.at(device).set_group(device < first_of_other ? 7 : 8);
+  };
+  follow(5);
+  mesh.at(2).set_group(std::nullopt);
+  const std::uint64_t first = census_number(0, 7);
+  EXPECT_THAT(take_census(mesh, first), testing::UnorderedElementsAre(0, 1, 3, 4));
+  // Those that join the group meanwhile answer too.
+  follow(6);
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(mesh.at(0).census({}, mesh.now).value.answers.size(), 6U);
+  EXPECT_EQ(take_census(mesh, census_number(first, std::nullopt)).size(), 9U);
+}
+
+TEST(Census, OfOneGroupTakesNothingFromAnOutsiderThatAnswers) {
+  TestMesh mesh(9, 3, 0.1);
+  for (DeviceId device = 0; device < 9; ++device) mesh.at(device).set_group(7);
+  mesh.is_outsider = [](DeviceId sender, DeviceId hearer) { return sender >= 4 && hearer < 4; };
+  const std::uint64_t first = census_number(0, 7);
+  EXPECT_THAT(take_census(mesh, first), testing::UnorderedElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(take_census(mesh, census_number(first, std::nullopt)).size(), 9U);
+}
+
 TEST(Census, TakesNoOldOrForeignCallAndNoAnswerToOne) {
   TestMesh mesh(3, 2, 0);
   EXPECT_THAT(take_census(mesh, 5), testing::UnorderedElementsAre(0, 1, 2));

@@ -32,10 +32,10 @@ Membership::Membership(DeviceId device, Credentials start, std::uint64_t seed, C
   load();
 }
 
-void Membership::on_message(ByteView body, Counter now) {
+void Membership::on_message(ByteView body, Counter now, bool from_outsider) {
   const std::uint32_t before = roster()->version();
   if (const auto behind = spreader_.on_message(body, clock_.read(now))) on_neighbour_behind(*behind);
-  if (census_.on_message(body, *roster(), clock_.now())) spreader_.share_rivals(clock_.now());
+  if (census_.on_message(body, *roster(), clock_.now(), from_outsider)) spreader_.share_rivals(clock_.now());
   if (roster()->version() != before) settle();
 }
 

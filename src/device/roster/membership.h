@@ -28,7 +28,8 @@ class Membership {
   /// Starts by asking the disk for the updates that it saved before.
   Membership(DeviceId device, Credentials start, std::uint64_t seed, Counter now);
 
-  void on_message(ByteView body, Counter now);
+  /// An outsider is a neighbour that is known not to follow this device's group.
+  void on_message(ByteView body, Counter now, bool from_outsider = false);
   /// See `Spreader::on_doubt`.
   void on_doubt(Counter now) { spreader_.on_doubt(clock_.read(now)); }
   /// For results whose token has the bit `kDiskToken`.
@@ -45,6 +46,7 @@ class Membership {
 
   /// A device that cannot save a pledge cannot vote, and so answers no census.
   void set_able_to_vote(bool able) { able_to_vote_ = able; }
+  void set_group(const std::optional<GroupId>& followed) { census_.set_group(followed); }
 
   /// The first version of which it has lately been shown another signed update than it holds.
   [[nodiscard]] std::optional<std::uint32_t> fork() const;

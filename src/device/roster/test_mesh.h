@@ -1,6 +1,8 @@
 // Memberships along a tunnel, with a lossy radio and a disk each, for tests and measurements.
 #pragma once
 
+#include <functional>
+
 #include "common/base/error.h"
 #include "common/base/memory_rows.h"
 #include "device/roster/membership.h"
@@ -93,6 +95,7 @@ class TestMesh {
   std::vector<Node> nodes;
   Counter now;
   DeviceId cut_before = 0;  ///< Nothing passes between this device and lower numbers.
+  std::function<bool(DeviceId sender, DeviceId hearer)> is_outsider;
 
  private:
   static DiskResult serve(Node& node, const DiskRequest& request) {
@@ -108,7 +111,7 @@ class TestMesh {
       std::optional<Membership>& running = nodes[device].running;
       const bool cut = (device < cut_before) != (sender < cut_before);
       if (device == sender || cut || !running || random_.unit() < loss_) continue;
-      running->on_message(message.body, now);
+      running->on_message(message.body, now, is_outsider && is_outsider(sender, device));
       heard.push_back(device);
     }
   }
