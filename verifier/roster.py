@@ -161,8 +161,8 @@ class Roster:
     spare: bytes = b""
     guarded_spares: tuple[bytes, ...] = ()
     """Empty unless only the spare can replace itself. Then each of these named the next, and it is the last."""
-    succession: tuple[int, bytes] | None = None
-    """The version that named the signer, and the spare key that signed it."""
+    successions: tuple[tuple[int, tuple[bytes, ...]], ...] = ()
+    """Each version that named a signer, with the spare key that signed it and those that this had replaced."""
     version: int = 1
     eras: list[Change] = field(default_factory=list)
     """The version and the date at which each era began. Era 0 began when the roster was sealed."""
@@ -428,11 +428,16 @@ def _carried_branch(roster: Roster) -> Roster:
 
 
 def _speaks_for(roster: Roster, branch: Roster) -> bool:
-    """Whether the branch accepts the roster's signer: its own, or one that its spare named and it has not seen."""
-    if roster.signer == branch.signer or not roster.succession:
-        return roster.signer == branch.signer
-    named, spare = roster.succession
-    return spare == branch.spare and not branch.find(named, roster.heads[named - 1])
+    """Whether the branch accepts the roster's signer: its own, or the heir of one that it has not seen named, by
+    its spare or a later one."""
+    if roster.signer == branch.signer:
+        return True
+    for named, spares in reversed(roster.successions):
+        if branch.find(named, roster.heads[named - 1]):
+            return False
+        if branch.spare in spares:
+            return True
+    return False
 
 
 def _merge(roster: Roster, change: Change) -> None:
@@ -508,7 +513,8 @@ def _apply(roster: Roster, kind: int, change: Change, items: Reader) -> None:
             roster.spare = roster.guarded_spares[-1]
             require(len(roster.guarded_spares) <= 64, "the roster has had too many spare keys")
         elif kind == SUCCESSOR:
-            roster.signer, roster.succession = items.take(32), (roster.version, roster.spare)
+            roster.signer = items.take(32)
+            roster.successions += ((roster.version, (*roster.guarded_spares, roster.spare)),)
         elif SITE <= kind <= ROLE:
             _amend(roster, kind, items)
         elif kind == SET_GATEWAY:

@@ -2,8 +2,10 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "common/words/words.h"
 #include "host/os/files.h"
 #include "host/os/workers.h"
+#include "host/provision/sheet.h"
 #include "inquiry/archive.h"
 #include "inquiry/issuers.h"
 #include "inquiry/judge/chain.h"
@@ -204,9 +206,27 @@ std::vector<DeviceId> with_former_numbers(std::vector<DeviceId> devices, const R
   return devices;
 }
 
+/// A name is free again once its device is retired, but that one may still be stolen.
+void require_no_retired_namesake(const Arguments& arguments, const Roster& roster) {
+  const std::vector<DeviceId> named = named_devices_even_if_ended(arguments, roster);
+  const std::vector<std::string> texts = arguments.list("DEVICE");
+  std::multimap<std::string, DeviceId> retired;
+  for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
+    if (entry->withdrawn && std::ranges::count(named, device) == 0) retired.emplace(entry->name, device);
+  }
+  for (std::size_t each = 0; each < named.size(); ++each) {
+    const auto namesake = retired.find(is_utf8(texts[each]) ? composed(texts[each]) : texts[each]);
+    if (namesake == retired.end() || texts[each] == std::to_string(named[each])) continue;
+    throw BadInput(fmt::format("'{}' could be device {}, which is in service, or device {}, which is retired: "
+                               "give its number",
+                               printable(texts[each]), named[each], namesake->second));
+  }
+}
+
 int run_revoke(const Arguments& arguments) {
   Seating seating(arguments, Seating::Purpose::revoke);
   const Roster& roster = seating.mine.roster();
+  require_no_retired_namesake(arguments, roster);
   const std::vector<DeviceId> devices =
       with_former_numbers(named_devices_even_if_ended(arguments, roster), roster);
   const Covering covering(arguments, roster, devices);

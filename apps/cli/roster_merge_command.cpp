@@ -5,6 +5,7 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "host/provision/keys.h"
 #include "host/provision/list_changes.h"
 #include "host/provision/unite.h"
 #include "output.h"
@@ -49,6 +50,24 @@ void require_choice_of_time(const Arguments& arguments, const Roster& ours, cons
                   ours.era().date > other.era().date ? "this" : "the other", lead / (60 * kSecond)));
 }
 
+RosterPtr with_spares(const Arguments& arguments, const RosterPtr& ours, const Roster& other, TrueTime now) {
+  std::vector<KeyPair> spares;
+  for (const std::string& file : arguments.list("--spare")) spares.push_back(read_key(file));
+  return spares.empty() ? ours : under_their_spare(ours, other, spares, now);
+}
+
+/// Release 0.7 accepts another signer only if the other branch's own spare named it, or one that led to it.
+bool needs_release_0_8(const Roster& ours, const Roster& other) {
+  if (ours.signer() == other.signer()) return false;
+  for (std::uint32_t version = ours.version(); version > roster_format::kFirstVersion; --version) {
+    Reader in(ours.section(version));
+    if (roster_format::read_update(in).value.change != roster_format::Change::successor) continue;
+    if (includes(other, *ours.at_version(version))) break;
+    if (ours.at_version(version)->spare() == other.spare()) return false;
+  }
+  return true;
+}
+
 /// Lists were loaded on the other branch too, so this folder no longer knows what they said last.
 void commit_merged(Mine& mine, const RosterPtr& merged) {
   std::filesystem::remove(mine.folder() / kListedFile);
@@ -74,18 +93,26 @@ int run_merge(const Arguments& arguments) {
 
   const TrueTime now = seating.checked_now();
   const auto [united, taken, disputed] =
-      unite([&](std::optional<TrueTime> effective) { return mine.authority(now, effective); }, ours, other);
+      unite([&](std::optional<TrueTime> effective) { return mine.authority(now, effective); },
+            with_spares(arguments, ours, *other, now), other);
   // A trial, so that a refusal comes before the wait for a census.
   (void)mine.authority(now).merge(*united, *other, draw_voters(*united, all_devices(*united)));
+  const std::string_view caution =
+      needs_release_0_8(*united, *other)
+          ? "Devices that run 0.7 or earlier refuse this merge until they are upgraded. If there are any, merge "
+            "from the other branch's folder instead, with --spare for each branch's spare. "
+          : "";
   if (other->signer() != ours->signer() && !arguments.has("--trust-other-key")) {
     throw NotProven(fmt::format(
-        "nothing is signed, as the other branch is signed by a key that this one has replaced. If it is "
+        "nothing is signed, as the other branch is signed by a key that this one has replaced. {}If it is "
         "yours, and no thief's, add --trust-other-key. It{}",
-        as_list(taken)));
+        caution, as_list(taken)));
   }
   require_choice_of_time(arguments, *ours, *other, now);
   commit_merged(mine, seating.with_new_era(*united, other.get()));
   for (const std::string& line : disputed) warn(line);
+  if (!caution.empty()) warn("devices that run 0.7 or earlier refuse this merge until they are upgraded");
+  if (mine.roster().spare() != ours->spare()) warn("only the other branch's spare key counts from now on");
   if (ours->era().id() != other->era().id())
     warn(
         "the branches kept different times. A device whose time was ahead of the new one waits for it to "
@@ -105,6 +132,8 @@ void add_roster_merge_command(Commands& commands) {
        {mine_parameter(),
         {"OTHER", Parameter::optional, "The other branch's roster file (default: fetch it from the mine)"},
         {"--trust-other-key", Parameter::flag, "Take what a key that has been replaced signed"},
+        {"--spare", Parameter::any_number,
+         "If the branches do not accept each other's keys: the file of each one's spare key"},
         {"--timeout-s", Parameter::optional, "How long to wait for the other branch", "600"},
         date_parameter(),
         alive_parameter()},

@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from mine import FolderTest, ask, text
+from mine import SOURCE, FolderTest, ask, must, text
 
 SAMPLES = Path(__file__).parent / "released"
 
@@ -124,6 +124,35 @@ class Commands(FolderTest):
         self.roster("revoke", "gas-1", "--new-era", "--alive", "gas-1", "--alive", "gas-5")
         shown = self.roster("show")
         self.assertEqual((shown["era"], shown["voters"], shown["reseat_due"]), (1, [5], False))
+
+    def test_a_name_that_a_retired_device_had_too_revokes_neither(self) -> None:
+        self.draft(7)
+        self.roster("seal")
+        self.roster("retire", "gas-6", "--for-good")
+        self.roster("enrol", self.key(10), "--name", "gas-6")
+        self.assertIn("device 7, which is in service, or device 6", self.roster("revoke", "gas-6", code=2)["error"])
+        self.assertEqual(self.roster("revoke", 6)["devices"], [6])
+        self.assertEqual(self.roster("revoke", "gas-6")["devices"], [7])
+
+    def test_the_owner_of_both_spares_can_merge_from_either_side(self) -> None:
+        self.draft(4)
+        self.roster("seal")
+        old, new = self.home / "mine/spare.key", self.home / "new.key"
+        near, far = (shutil.copytree(self.home / "mine", self.home / name) for name in ("near", "far"))
+        text("roster", "spare", "--mine", far, "--spare", old, "--out", new)
+        for folder, spare in ((near, old), (far, new), (near, old), (far, new)):
+            (folder / "authority.key").unlink()
+            text("roster", "recover", "--mine", folder, "--spare", spare)
+        merge = "roster", "merge", "--alive=gas-0", "--trust-other-key", "--mine"
+        rosters = [shutil.copy(folder / "roster", folder / "before") for folder in (near, far)]
+        self.assertIn("--spare", text(*merge, near, rosters[1], code=2))
+        self.assertNotIn("0.7", text(*merge, near, rosters[1], "--spare", old, "--spare", new))
+        self.assertIn("0.7", text(*merge, far, rosters[0]))
+        for folder in (near, far):
+            self.assertIn("not this roster's spare", text("roster", "spare", "--mine", folder, "--spare", old,
+                                                          "--out", folder / "next.key", code=2))
+            second = "import sys; sys.path.insert(0, sys.argv[1]); from verifier.roster import read_roster; "
+            must("python3", "-B", "-c", second + "read_roster(open(sys.argv[2], 'rb').read())", SOURCE, folder / "roster")
 
     def test_retiring_old_keys_one_by_one_cannot_lose_the_quorum(self) -> None:
         self.draft(4)

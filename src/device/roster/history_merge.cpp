@@ -39,8 +39,8 @@ Problem RosterHistory::merge(const roster_format::Update& update, Settings& next
     return Problem("roster update ", update.version, " is no later than the branch that it merges");
   if (!speaks_for(*branch)) {
     return Problem(
-        "the other branch does not accept this one's authority key. Merge with the key that the spare named "
-        "last");
+        "the other branch does not accept this one's authority key. Merge with the key that the newest spare "
+        "named last, or give both branches' spares with --spare");
   }
   if (Problem problem = inherit_spare(branch->settings_.back(), next)) return problem;
   if (Problem problem = inherit_keys(*branch, at(parted - 1).size, update)) return problem;
@@ -65,7 +65,10 @@ bool RosterHistory::speaks_for(const RosterHistory& branch) const {
     const Digest naming = head(named);
     const auto holds_it = [&](const Branch& inner) { return inner.history->holds(named, naming); };
     if (branch.holds(named, naming) || std::ranges::any_of(branch.branches_, holds_it)) return false;
-    if (settings(named).spare == theirs.spare) return true;
+    // A spare outranks those that it has replaced.
+    if (settings(named).spare == theirs.spare ||
+        std::ranges::count(settings(named).guarded_spares, theirs.spare) > 0)
+      return true;
   }
   return false;
 }

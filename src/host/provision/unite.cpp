@@ -29,6 +29,13 @@ RosterPtr common_base(const Roster& a, const Roster& b) {
   throw BadInput("that roster is another mine's: the two were founded apart");
 }
 
+bool has_had_spare(const Roster& roster, const PublicKey& spare) {
+  for (std::uint32_t version = roster.version(); version >= roster_format::kFirstVersion; --version) {
+    if (roster.at_version(version)->spare() == spare) return true;
+  }
+  return false;
+}
+
 class Union {
  public:
   Union(const Signer& signer, const RosterPtr& ours, const Roster& theirs)
@@ -279,6 +286,25 @@ class Union {
 
 United unite(const Signer& signer, const RosterPtr& ours, const RosterPtr& theirs) {
   return Union(signer, ours, *theirs).run();
+}
+
+RosterPtr under_their_spare(const RosterPtr& ours, const Roster& theirs, std::span<const KeyPair> spares,
+                            TrueTime now) {
+  const auto spare_of = [&](const Roster& roster, const char* which) {
+    const auto found = std::ranges::find(spares, roster.spare(), &KeyPair::public_key);
+    if (found == spares.end()) throw BadInput(fmt::format("no --spare is that of {} branch", which));
+    return *found;
+  };
+  const KeyPair own = spare_of(*ours, "this");
+  const KeyPair other = spare_of(theirs, "the other");
+  RosterPtr next = ours;
+  if (own.public_key != other.public_key) {
+    // It may have been replaced because it leaked.
+    if (has_had_spare(*ours, other.public_key))
+      throw BadInput("this branch has replaced the other's spare: merge from the other branch's folder");
+    next = RosterAuthority(own, now).name_spare(*next, other.public_key);
+  }
+  return RosterAuthority(other, now).name_successor(*next, ours->signer());
 }
 
 }  // namespace meshtime

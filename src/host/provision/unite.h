@@ -20,4 +20,9 @@ using Signer = std::function<RosterAuthority(std::optional<TrueTime> effective)>
 /// `RosterAuthority::merge`. A device whose number is taken gets another. Throws BadInput.
 United unite(const Signer& signer, const RosterPtr& ours, const RosterPtr& theirs);
 
+/// For the owner of both branches' spares: `ours`, once its spare has given way to that of `theirs`, and that
+/// has named its signer. Every release then accepts the merge. Throws BadInput.
+RosterPtr under_their_spare(const RosterPtr& ours, const Roster& theirs, std::span<const KeyPair> spares,
+                            TrueTime now);
+
 }  // namespace meshtime

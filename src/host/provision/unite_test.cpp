@@ -294,6 +294,31 @@ TEST(Merge, UndoesNothingThatTheSpareHasSigned) {
   EXPECT_EQ(merged(mine.authority, newest, own_spare)->spare(), test_key(52).public_key);
 }
 
+TEST(Merge, TheOwnerOfBothSparesCanAlwaysMerge) {
+  const TestMine mine(3);
+  const auto by = [](std::uint32_t key) { return RosterAuthority(test_key(key), kNoon); };
+  const auto key_of = [](std::uint32_t key) { return test_key(key).public_key; };
+  const std::vector<KeyPair> spares{test_key(50), test_key(51), test_key(52)};
+  const RosterPtr start = RosterAuthority(mine.authority, kNoon).name_spare(*mine.roster, key_of(50));
+  const RosterPtr older = by(50).name_successor(*start, key_of(60));
+  const RosterPtr unrecovered = by(50).name_spare(*start, key_of(51));
+  const RosterPtr newer = by(51).name_successor(*unrecovered, key_of(61));
+  const RosterPtr rival = by(52).name_successor(*by(50).name_spare(*start, key_of(52)), key_of(62));
+
+  EXPECT_EQ(merged(test_key(61), newer, older)->spare(), key_of(51));
+  EXPECT_THAT([&] { under_their_spare(newer, *older, spares, kNoon); },
+              ThrowsMessage<BadInput>(HasSubstr("has replaced")));
+  for (const auto& [ours, key] : {std::pair(older, 60U), std::pair(rival, 62U)}) {
+    for (const RosterPtr& theirs : {unrecovered, newer}) {
+      EXPECT_THROW(merged(test_key(key), ours, theirs), BadInput);
+      EXPECT_THROW(under_their_spare(ours, *theirs, std::span(spares).first(1), kNoon), BadInput);
+      const RosterPtr both = merged(test_key(key), under_their_spare(ours, *theirs, spares, kNoon), theirs);
+      EXPECT_EQ(both->signer(), key_of(key));
+      EXPECT_EQ(both->spare(), key_of(51));
+    }
+  }
+}
+
 TEST(Merge, AKeyThatWasReplacedCannotTakeTheMineBack) {
   TestMesh mesh(2, 1, 0);
   const KeyPair& lost = mesh.mine.authority;

@@ -26,6 +26,8 @@ class Cutter {
 
   /// See `Cut::overlooked`. Known once it has chosen.
   [[nodiscard]] std::uint64_t overlooked() const { return overlooked_; }
+  /// Covered entries whose proof it lacks. Known once it has copied.
+  [[nodiscard]] std::uint64_t unproven() const { return unproven_; }
 
   /// The times of each item that `proof` needs, and the archive lacks.
   [[nodiscard]] std::vector<Interval<MeshTime>> lacked(const Row& proof) const {
@@ -56,7 +58,7 @@ class Cutter {
   /// Returns how many records it copied.
   std::uint64_t copy(const CoverBook& covers, VolumeWriter& excerpt, Readings& readings) {
     const auto prove_cover = [&](const LogSpan& span) {
-      for (const Row& row : covers.proof_rows(span)) excerpt.put(row);
+      for (const Row& row : covers.proof_rows(span, unproven_)) excerpt.put(row);
     };
     std::uint64_t records = 0;
     for (const LogSpan& span : spans_) {
@@ -190,6 +192,7 @@ class Cutter {
   std::set<Digest> held_;
   Interval<MeshTime> held_reach_ = Summary{}.reach;
   std::uint64_t overlooked_ = 0;
+  std::uint64_t unproven_ = 0;
   std::set<Digest> unseen_;
 };
 
@@ -433,6 +436,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     std::vector<Row> proofs;
     std::vector<Row> early_proofs;
     std::vector<Interval<MeshTime>> lacked;
+    std::uint64_t unproven = 0;
     const Stocktake stock =
         take_stock(judge, threads,
                    [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
@@ -448,6 +452,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                      if (std::ranges::any_of(notes.notes(), is_a_voters)) voters.insert(device);
                      made.cut.overlooked += cutter.overlooked();
                      made.records += cutter.copy(judge.covers(), excerpt, readings);
+                     unproven += cutter.unproven();
                      proofs.push_back(cutter.proof(inventory.sealed, inventory.unsealed));
                      std::ranges::copy(cutter.lacked(proofs.back()), std::back_inserter(lacked));
                      if (inventory.early_items)
@@ -466,6 +471,10 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
       }
     }
     tell_of_retired(archive, lacked, made.missing);
+    if (unproven > 0 && !archive.snapshot()->retired().empty()) {
+      made.missing.push_back(
+          {.log = kWholeArchive, .kind = FindingKind::awaited, .detail = kCoverNeedsRetired, .when = kAllTime});
+    }
     adopt_seal(archive, stock, excerpt, bearing, made);
     const Shown shown = shown_with(selection, spans, readings, voters);
     made.is_guessable = hides_unsalted_findings(made.cut.manifest, shown);

@@ -7,6 +7,9 @@ namespace meshtime::inquiry {
 
 inline constexpr const char* kNeedsRetired =
     "the excerpt will not verify unless the retired segments of that time are attached first";
+inline constexpr const char* kCoverNeedsRetired =
+    "a revoked device's covered stamps will show as in doubt, unless the shelf is mounted or this span is "
+    "attached first";
 
 struct Excerpted {
   std::uint64_t records = 0;

@@ -57,6 +57,15 @@ archive::Segments needed_for(const Archive& archive, Interval<MeshTime> span) {
       }
     });
   }
+  // A run may also have begun on the shelf, and gone on into a span that is here.
+  for (DeviceId device = 0; device < archive.roster()->size(); ++device) {
+    for (const LogCover& cover : archive.roster()->covers(device)) {
+      const auto take = [&](const Entry& entry) {
+        if (undigested_summary_of(entry).reach.overlaps(span)) covered[entry.log].add({cover.first, cover.end});
+      };
+      archive.volume(device).walk({log_of(cover), cover.first, cover.end}, {.on_entry = take});
+    }
+  }
   std::ranges::copy_if(others, std::back_inserter(needed),
                        [&](const auto& each) { return each->bears_on(covered); });
   return needed;

@@ -91,17 +91,22 @@ std::vector<LogCover> Chains::covers_of_all() const {
 }
 
 std::vector<LogSpan> Chains::runs_outside(const std::vector<LogCover>& covers) const {
-  std::multimap<LogId, const LogCover*> by_log;
-  for (const LogCover& cover : covers) by_log.emplace(log_of(cover), &cover);
-  std::vector<LogSpan> runs;
+  std::map<LogId, RangeSet> covered;
+  for (const LogCover& cover : covers) covered[log_of(cover)].add({cover.first, cover.end});
+  // An entry shows that all before it were made, whether or not this archive holds them.
+  std::map<LogId, Seq> ends;
+  const auto reaches = [&](const LogId& log, Seq end) { ends[log] = std::max(ends[log], end); };
   for (const auto& [place, held] : links_) {
-    const auto [first, end] = by_log.equal_range(place.first);
-    const Seq seq = place.second;
-    const auto holds = [&](const auto& each) { return each.second->first <= seq && seq < each.second->end; };
-    if (place.first.stream != Stream::stamps || std::any_of(first, end, holds)) continue;
-    if (runs.empty() || runs.back().log != place.first || runs.back().end != seq)
-      runs.push_back({place.first, seq});
-    runs.back().end = seq + 1;
+    reaches(place.first, place.second + 1);
+    for (const auto& [hash, link] : held) {
+      for (const Head& head : link.follows) reaches({device_, head.boot}, head.size);
+    }
+  }
+  std::vector<LogSpan> runs;
+  for (const auto& [log, end] : ends) {
+    if (log.stream != Stream::stamps) continue;
+    for (const RangeSet outside = RangeSet(0, end) - covered[log]; const auto [first, past] : outside.ranges())
+      runs.push_back({log, first, past});
   }
   return runs;
 }

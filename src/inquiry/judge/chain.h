@@ -20,7 +20,7 @@ class Chains {
   [[nodiscard]] std::vector<LogCover> covers_through(std::vector<Head> trusted) const;
   /// Covers for every entry. Throws NotProven if a log has two histories, as one of those is a thief's.
   [[nodiscard]] std::vector<LogCover> covers_of_all() const;
-  /// The runs of entries of stamps that lie outside these covers.
+  /// The runs of entries of stamps that lie outside these covers, with those that it only knows of.
   [[nodiscard]] std::vector<LogSpan> runs_outside(const std::vector<LogCover>& covers) const;
   /// The entry in that place. Throws BadInput unless there is exactly one.
   [[nodiscard]] Head head_at(const StampId& id) const;

@@ -63,12 +63,29 @@ bool CoverBook::holds(const LogId& log, Seq seq, const Digest& hash) const {
 std::optional<CoverProof> CoverBook::proof(const LogId& log, Seq seq, const Digest& hash) const {
   if (const auto kept = of(log.device).proofs.find({log, seq, hash}); kept != of(log.device).proofs.end())
     return kept->second;
-  const auto found = of(log.device).trees.find({log, seq, hash});
-  return found != of(log.device).trees.end() && found->second ? std::optional(found->second->proof(seq))
-                                                              : std::nullopt;
+  if (!holds(log, seq, hash)) return std::nullopt;
+  const auto tree_in = [&](const CoverBook* book) -> std::shared_ptr<const CoverTree> {
+    if (book == nullptr) return nullptr;
+    const auto& trees = book->of(log.device).trees;
+    const auto found = trees.find({log, seq, hash});
+    return found != trees.end() ? found->second : nullptr;
+  };
+  auto tree = tree_in(this);
+  if (!tree) tree = tree_in(with_shelves());
+  return tree ? std::optional(tree->proof(seq)) : std::nullopt;
 }
 
-std::vector<Row> CoverBook::proof_rows(const LogSpan& span) const {
+const CoverBook* CoverBook::with_shelves() const {
+  std::call_once(shelves_opened_, [&] {
+    if (archive_.snapshot()->retired().empty()) return;
+    shelved_archive_ = std::make_unique<Archive>(archive_.path(), roster_);
+    shelved_archive_->show_shelves();
+    shelved_ = std::make_unique<CoverBook>(*shelved_archive_);
+  });
+  return shelved_.get();
+}
+
+std::vector<Row> CoverBook::proof_rows(const LogSpan& span, std::uint64_t& unproven) const {
   std::vector<Row> rows;
   const auto end = of(span.log.device).trees.lower_bound({span.log, span.end, {}});
   for (auto each = of(span.log.device).trees.lower_bound({span.log, span.first, {}}); each != end; ++each) {
@@ -77,7 +94,11 @@ std::vector<Row> CoverBook::proof_rows(const LogSpan& span) const {
     key.raw(log_key(kCoverTable, log));
     key.word(seq);
     key.raw(hash);
-    if (each->second) rows.push_back({key.take(), encode_cover_proof(each->second->proof(seq))});
+    if (const auto proven = proof(log, seq, hash)) {
+      rows.push_back({key.take(), encode_cover_proof(*proven)});
+    } else {
+      ++unproven;
+    }
   }
   return rows;
 }

@@ -25,10 +25,10 @@ class CoverBook {
   [[nodiscard]] bool stands(const Entry& entry) const;
   /// Whether a cover is shown to hold the entry with that place and hash.
   [[nodiscard]] bool holds(const LogId& log, Seq seq, const Digest& hash) const;
-  /// Absent unless it is covered, and the archive holds the whole of that run or a proof.
+  /// Absent unless it is covered, and the archive or its shelves hold the whole of that run, or a proof.
   [[nodiscard]] std::optional<CoverProof> proof(const LogId& log, Seq seq, const Digest& hash) const;
-  /// The proofs for the entries in a span, as an excerpt keeps them.
-  [[nodiscard]] std::vector<Row> proof_rows(const LogSpan& span) const;
+  /// The proofs for the entries in a span, as an excerpt keeps them. Counts the covered ones that have none.
+  [[nodiscard]] std::vector<Row> proof_rows(const LogSpan& span, std::uint64_t& unproven) const;
   /// Absent unless such a row proves what it says.
   static std::optional<std::pair<Place, CoverProof>> open_row(const Row& row, const Roster& roster);
 
@@ -41,11 +41,16 @@ class CoverBook {
 
   const Covered& of(DeviceId device) const;
   void read(DeviceId device, Covered& covered) const;
+  /// The same archive with its shelves, which only a proof needs. Null if nothing is retired.
+  const CoverBook* with_shelves() const;
 
   const Archive& archive_;
   RosterPtr roster_;
   mutable std::mutex mutex_;
   mutable std::map<DeviceId, Covered> devices_;
+  mutable std::once_flag shelves_opened_;
+  mutable std::unique_ptr<Archive> shelved_archive_;
+  mutable std::unique_ptr<CoverBook> shelved_;
 };
 
 }  // namespace meshtime::inquiry
