@@ -22,11 +22,13 @@ RosterPtr roster_saved_in(const fs::path& folder) try {
   return nullptr;
 }
 
-/// The last time that a stopped device saved.
+/// The last time that the device saved.
 std::optional<Nanos> time_saved_in(const fs::path& folder, const Roster& held) try {
-  const std::vector<Row> rows = StoreView(folder).read(keys_under(table_key(Table::keeper), 1));
-  const auto recall = rows.empty() ? std::nullopt : decode_saved(rows[0].value, {}, held.era().id()).recall;
-  return recall ? std::optional(recall->bounds.earliest.ns) : std::nullopt;
+  std::vector<Bytes> damaged;
+  const std::vector<Row> rows =
+      StoreReader(folder / kStoreFile).read(keys_under(table_key(Table::keeper), 1), damaged);
+  const Saved saved = decode_saved(rows.empty() ? Bytes() : rows[0].value, {}, held.era().id());
+  return saved.recall && !saved.recall_in_doubt ? std::optional(saved.recall->bounds.earliest.ns) : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }

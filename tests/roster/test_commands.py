@@ -127,7 +127,7 @@ class Commands(FolderTest):
 
     def test_a_name_that_a_retired_device_had_too_revokes_neither(self) -> None:
         self.draft(7)
-        self.roster("seal")
+        self.roster("seal", *(f"--alive=gas-{number}" for number in range(4)))
         self.roster("retire", "gas-6", "--for-good")
         self.roster("enrol", self.key(10), "--name", "gas-6")
         self.assertIn("device 7, which is in service, or device 6", self.roster("revoke", "gas-6", code=2)["error"])
@@ -152,7 +152,8 @@ class Commands(FolderTest):
             self.assertIn("not this roster's spare", text("roster", "spare", "--mine", folder, "--spare", old,
                                                           "--out", folder / "next.key", code=2))
             second = "import sys; sys.path.insert(0, sys.argv[1]); from verifier.roster import read_roster; "
-            must("python3", "-B", "-c", second + "read_roster(open(sys.argv[2], 'rb').read())", SOURCE, folder / "roster")
+            must("/usr/bin/python3", "-B", "-c", second + "read_roster(open(sys.argv[2], 'rb').read())", SOURCE,
+                 folder / "roster")
 
     def test_retiring_old_keys_one_by_one_cannot_lose_the_quorum(self) -> None:
         self.draft(4)
