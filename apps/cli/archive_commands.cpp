@@ -83,7 +83,9 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   if (const auto proof = judge.covers().proof(id.log, id.seq, record.hash)) {
     files.emplace_back(Destination(cover_beside(out.path())), encode_cover_proof(*proof));
   } else if (!record.disowned && is_revoked(*archive.roster(), record.entry)) {
-    warn("the archive lacks earlier entries of this record's cover, so it verifies only with --archive. If they are retired, mount their shelf");
+    warn(
+        "the archive lacks earlier entries of this record's cover, so it verifies only with --archive. If "
+        "they are retired, mount their shelf");
   }
   std::vector<Receipt> receipts;
   archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {

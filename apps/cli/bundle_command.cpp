@@ -69,7 +69,8 @@ int run_bundle(const Arguments& arguments) {
   // What is wrong with the archive's seals does not show in the excerpt.
   for (const Finding& finding : excerpt.missing) {
     if (finding.log != kWholeArchive ||
-        (finding.kind != FindingKind::left_out && finding.detail != kNeedsRetired && finding.detail != kCoverNeedsRetired))
+        (finding.kind != FindingKind::left_out && finding.detail != kNeedsRetired &&
+         finding.detail != kCoverNeedsRetired))
       continue;
     made.missing.push_back(finding);
     made.verdict.count(finding);

@@ -28,7 +28,8 @@ std::optional<Nanos> time_saved_in(const fs::path& folder, const Roster& held) t
   const std::vector<Row> rows =
       StoreReader(folder / kStoreFile).read(keys_under(table_key(Table::keeper), 1), damaged);
   const Saved saved = decode_saved(rows.empty() ? Bytes() : rows[0].value, {}, held.era().id());
-  return saved.recall && !saved.recall_in_doubt ? std::optional(saved.recall->bounds.earliest.ns) : std::nullopt;
+  return saved.recall && !saved.recall_in_doubt ? std::optional(saved.recall->bounds.earliest.ns)
+                                                : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }

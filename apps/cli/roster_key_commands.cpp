@@ -217,9 +217,10 @@ void require_no_retired_namesake(const Arguments& arguments, const Roster& roste
   for (std::size_t each = 0; each < named.size(); ++each) {
     const auto namesake = retired.find(is_utf8(texts[each]) ? composed(texts[each]) : texts[each]);
     if (namesake == retired.end() || texts[each] == std::to_string(named[each])) continue;
-    throw BadInput(fmt::format("'{}' could be device {}, which is in service, or device {}, which is retired: "
-                               "give its number",
-                               printable(texts[each]), named[each], namesake->second));
+    throw BadInput(
+        fmt::format("'{}' could be device {}, which is in service, or device {}, which is retired: "
+                    "give its number",
+                    printable(texts[each]), named[each], namesake->second));
   }
 }
 

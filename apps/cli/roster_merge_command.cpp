@@ -99,7 +99,8 @@ int run_merge(const Arguments& arguments) {
   (void)mine.authority(now).merge(*united, *other, draw_voters(*united, all_devices(*united)));
   const std::string_view caution =
       needs_release_0_8(*united, *other)
-          ? "Devices that run 0.7 or earlier refuse this merge until they are upgraded. If there are any, merge "
+          ? "Devices that run 0.7 or earlier refuse this merge until they are upgraded. If there are any, "
+            "merge "
             "from the other branch's folder instead, with --spare for each branch's spare. "
           : "";
   if (other->signer() != ours->signer() && !arguments.has("--trust-other-key")) {

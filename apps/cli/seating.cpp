@@ -167,8 +167,9 @@ RosterPtr Seating::with_era_set_aside(const Roster& roster, std::uint32_t versio
   const std::string era = fmt::format("era {}, which is dated {},", roster.at_version(version)->era().number,
                                       zone().format(roster.at_version(version)->era().date.ns));
   if (before->signer() != roster.signer()) {
-    warn(era + " stays in the roster, as the key that was replaced signed it. If it was never installed, "
-               "`recover` again from a device's roster");
+    warn(era +
+         " stays in the roster, as the key that was replaced signed it. If it was never installed, "
+         "`recover` again from a device's roster");
     return mine.authority(date).new_era(roster, voters);
   }
   warn(era + " is set aside, so that no device begins it");

@@ -46,7 +46,7 @@ class Seating {
   /// The version that begins the first era which no device should pass through, on its way to one of `date`.
   std::optional<std::uint32_t> era_to_set_aside(const Roster& roster, TrueTime date);
   [[nodiscard]] RosterPtr with_era_set_aside(const Roster& roster, std::uint32_t version, TrueTime date,
-                               std::span<const DeviceId> voters) const;
+                                             std::span<const DeviceId> voters) const;
 
   const Arguments& arguments_;
   std::unique_ptr<RunningDevice> device_;
@@ -54,7 +54,7 @@ class Seating {
   CensusReport census_;
   std::optional<HostTime> counted_;
   RunningDevice::Among among_ = RunningDevice::Among::its_group;
-  std::optional<GroupId> group_;  ///< The device's, at the census.
+  std::optional<GroupId> group_;                               ///< The device's, at the census.
   std::uint32_t era_signed_ = roster_format::kMaxVersion + 1;  ///< The version of one that it has dated.
 };
 

@@ -97,7 +97,8 @@ TEST(Census, CountsNoDeviceThatCannotVote) {
 TEST(Census, OfOneGroupLeavesOutTheRest) {
   TestMesh mesh(9, 3, 0.1);
   const auto follow = [&](DeviceId first_of_other) {
-    for (DeviceId device = 0; device < 9; ++device) mesh.at(device).set_group(device < first_of_other ? 7 : 8);
+    for (DeviceId device = 0; device < 9; ++device)
+      mesh.at(device).set_group(device < first_of_other ? 7 : 8);
   };
   follow(5);
   mesh.at(2).set_group(std::nullopt);

@@ -467,8 +467,10 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     }
     tell_of_retired(archive, lacked, made.missing);
     if (unproven > 0 && !archive.snapshot()->retired().empty()) {
-      made.missing.push_back(
-          {.log = kWholeArchive, .kind = FindingKind::awaited, .detail = kCoverNeedsRetired, .when = kAllTime});
+      made.missing.push_back({.log = kWholeArchive,
+                              .kind = FindingKind::awaited,
+                              .detail = kCoverNeedsRetired,
+                              .when = kAllTime});
     }
     adopt_seal(archive, stock, excerpt, bearing, made);
     const Shown shown = shown_with(selection, spans, readings, voters);

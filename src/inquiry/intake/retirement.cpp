@@ -60,7 +60,8 @@ archive::Segments needed_for(const Archive& archive, Interval<MeshTime> span) {
   for (DeviceId device = 0; device < archive.roster()->size(); ++device) {
     for (const LogCover& cover : archive.roster()->covers(device)) {
       const auto take = [&](const Entry& entry) {
-        if (undigested_summary_of(entry).reach.overlaps(span)) covered[entry.log].add({cover.first, cover.end});
+        if (undigested_summary_of(entry).reach.overlaps(span))
+          covered[entry.log].add({cover.first, cover.end});
       };
       archive.volume(device).walk({log_of(cover), cover.first, cover.end}, {.on_entry = take});
     }

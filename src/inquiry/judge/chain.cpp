@@ -105,7 +105,8 @@ std::vector<LogSpan> Chains::runs_outside(const std::vector<LogCover>& covers) c
   std::vector<LogSpan> runs;
   for (const auto& [log, end] : ends) {
     if (log.stream != Stream::stamps) continue;
-    for (const RangeSet outside = RangeSet(0, end) - covered[log]; const auto [first, past] : outside.ranges())
+    for (const RangeSet outside = RangeSet(0, end) - covered[log];
+         const auto [first, past] : outside.ranges())
       runs.push_back({log, first, past});
   }
   return runs;
