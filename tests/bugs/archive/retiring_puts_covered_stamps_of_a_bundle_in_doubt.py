@@ -1,14 +1,14 @@
 """Old segments are retired. A device is later mislaid, and revoked with a cover of all its records.
 
-A bundle of a recent span, of which nothing is retired, must prove its covered stamp from the shelf. With the shelf away, it
-must exit 1, and `attach` must mend that. With CONTROL=1 nothing is retired.
+A bundle of a recent span, of which nothing is retired, must prove its covered stamp from the shelf. With the shelf away,
+it must exit 1, and `attach` must mend that. With CONTROL=1 nothing is retired.
 """
 
 import csv
 import time
 from pathlib import Path
 
-from rig import require, text
+from rig import confirmed, require, text
 from rig.archives import CONTROL, command, own_cache, timeline, uploaded
 from rig.fleet import change
 from rig.surface import mirror_once, one_gateway
@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     assert mirror_once(mine, archive)[0] == 0
     text("segments", "mend", archive)
     if not CONTROL:
-        text("segments", "retire", archive, shelf, "--keep-days", 0)
+        text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
     time.sleep(290)  # Retired times are kept by the minute, with margins.
 
     now = int(time.time())

@@ -1,6 +1,7 @@
 """An era is signed away from the mine by a clock that is a day fast, and `roster install` refuses it. The mine runs on.
 
-No other command may install it, and nor may a stopped device whose host's date is as fast. A new era then sets it aside.
+No other command may install it, and nor may a stopped device whose host's date is as fast.
+A new era then sets it aside.
 """
 
 import time
@@ -42,4 +43,4 @@ def case(folder: Path) -> None:
                "the era on the right date has no time")
     require((mine.client(5).now().time_ns or 0) / 1e9 - time.time() < 3600, "the refused era has moved the time")
     devices = ask("roster", "show", mine.roster)["devices"]
-    require(devices[4]["revoked"] and devices[-1]["name"] == "gas-7", f"the later changes are lost: {devices}")
+    require((devices[4]["standing"], devices[-1]["name"]) == ("revoked", "gas-7"), f"changes are lost: {devices}")

@@ -26,7 +26,8 @@ def case(folder: Path) -> None:
     mine.settle()
     away = ("--device", folder / "office", "roster")
     alive = [f"--alive=post-{number}" for number in range(SIZE)]
-    text(*away, "new-era", "--mine", mine.authority, *alive, "--date", f"@{int(time.time()) + (0 if CONTROL else DAY_S)}")
+    text(*away, "new-era", "--mine", mine.authority, *alive,
+         "--date", f"@{int(time.time()) + (0 if CONTROL else DAY_S)}")
     for number in range(CHANGES):
         text(*away, "place", f"post-{number % SIZE}", f"{number} m in", "--mine", mine.authority)
     if not CONTROL:
