@@ -1,4 +1,4 @@
-"""A running mine moves from 0.4 or 0.6 to this version as the manual says, and from this to a later one at leisure."""
+"""A running mine is upgraded as the manual says: from 0.4 or 0.6 in one visit, and from 0.7 on at leisure."""
 
 import json
 import signal
@@ -17,18 +17,29 @@ LATER = BUILD / "later"
 
 
 class RunningMine(FolderTest):
-    """Eight devices with no feed and no rated calendar. The first is a gateway."""
+    """Eight devices with no feed and no rated calendar. The first is a gateway, and the last may be another."""
 
-    def commission(self, build: Path) -> None:
+    def released(self, release: str, commit: str) -> Path:
+        folder = BUILD / f"released-{release}"
+        built = subprocess.run([SOURCE / "tests/client/build-released", folder, commit], check=False)
+        if built.returncode == 77:
+            self.skipTest(f"this checkout's history does not reach version {release}")
+        built.check_returncode()
+        return folder / "build"
+
+    def commission(self, build: Path, second_gateway: bool = False) -> None:
         def roster(*words: object) -> str:
             return must(build / "bin/meshtime", "roster", *words).strip()
 
         tunnel = self.tunnel = Tunnel(self.folder, 8, reach=4)
         self.addCleanup(tunnel.close)
         self.records: dict[str, Path] = {}
+        self.gateways = [tunnel.devices[0], tunnel.devices[-1]] if second_gateway else tunnel.devices[:1]
+        if second_gateway:
+            tunnel.lay_cable(*self.gateways)
         self.sheet = self.write("devices.csv", "key,name,role\n" + "".join(
-            f"{roster('keygen', '--device', device)},{device.name},{'' if number else 'gateway'}\n"
-            for number, device in enumerate(tunnel.devices)))
+            f"{roster('keygen', '--device', device)},{device.name},{'gateway' * (device in self.gateways)}\n"
+            for device in tunnel.devices))
         for command in (["init"], ["enrol", "--csv", str(self.sheet)], ["seal"]):
             roster(*command, "--mine", tunnel.authority, "--device", tunnel.devices[0])
         for device in tunnel.devices:
@@ -70,15 +81,15 @@ class RunningMine(FolderTest):
             gaps += [later - earlier for earlier, later in zip(synchronized, synchronized[1:])]
         return float(max(gaps))
 
-    def stamp(self, device: Path) -> Any:
+    def stamp(self, device: Path, *more: str) -> Any:
         record = self.folder / f"{len(self.records)}.record"
         stamp = json.loads(must(self.clients[device] / "bin/meshtime", "stamp", self.write(record.stem), "--json",
-                                "--out", record, "--device", device))
+                                "--out", record, "--device", device, *more))
         self.records[stamp["id"]] = record
         return stamp
 
     def check_records(self) -> None:
-        archive, again = self.tunnel.devices[0] / "archive", self.folder / "again"
+        archives, again = [gateway / "archive" for gateway in self.gateways], self.folder / "again"
         for stamp_id, record in self.records.items():
             text("verify", record, "--roster", self.tunnel.roster)
             text("get", stamp_id, "--out", again, "--device", self.tunnel.devices[int(stamp_id.split("-")[0])])
@@ -87,10 +98,12 @@ class RunningMine(FolderTest):
 
         def archived() -> set[str]:
             time.sleep(1)
-            return {json.loads(line)["id"] for line in must(BUILD / "bin/meshtime", "events", archive).splitlines()}
+            return {json.loads(line)["id"] for archive in archives
+                    for line in must(BUILD / "bin/meshtime", "events", archive).splitlines()}
 
-        until(lambda: archived() >= set(self.records), "every stamp to reach the archive")
-        text("audit", archive)
+        until(lambda: archived() >= set(self.records), "every stamp to reach an archive")
+        for archive in archives:
+            text("audit", archive)
 
 
 class InOneVisit(RunningMine):
@@ -101,12 +114,7 @@ class InOneVisit(RunningMine):
         self.upgrade("0.6", "241ade16")
 
     def upgrade(self, release: str, commit: str) -> None:
-        released = BUILD / f"released-{release}"
-        built = subprocess.run([SOURCE / "tests/client/build-released", released, commit], check=False)
-        if built.returncode == 77:
-            self.skipTest(f"this checkout's history does not reach version {release}")
-        built.check_returncode()
-        self.commission(released / "build")
+        self.commission(self.released(release, commit))
         tunnel = self.tunnel
         for device in tunnel.devices:
             self.stamp(device)
@@ -134,6 +142,49 @@ class InOneVisit(RunningMine):
         outage_s = self.longest_outage_s()
         print(f"the time was away for {outage_s:.0f} s")
         self.assertLess(outage_s, 120)
+
+
+class ADeviceAtATime(RunningMine):
+    def test_from_0_7(self) -> None:
+        self.commission(self.released("0.7", "d00d2e9d"), second_gateway=True)
+        devices = self.tunnel.devices
+        for device in devices[::-2]:
+            self.upgrade(device)
+
+        # Each end has a gateway of one version, and beside it a device of the other.
+        alarms = sorted(self.stamp(device, "--urgent", "--wait-delivered")["id"] for device in devices[1::5])
+        for gateway in self.gateways:
+            until(lambda: sorted(each["id"] for each in self.view(gateway)["alarms"]) == alarms, "both alarms")
+            until(lambda: [each["status"] for each in self.view(gateway)["devices"]] == ["synchronized"] * len(devices),
+                  "every device's report")
+        for device in devices:
+            self.assertFalse(warned(device, "another version"))
+
+        for device in devices[-2::-2]:
+            began = time.monotonic()
+            self.upgrade(device)
+        shown = self.view(devices[0])["alarms"]
+        self.assertEqual(sorted(each["id"] for each in shown), alarms)
+        self.assertGreater(min(each["age_s"] for each in shown), time.monotonic() - began, "an alarm rings again")
+        self.check_records()
+        for device in devices:
+            self.assertEqual((status(device)["status"], status(device)["flagged"]), ("synchronized", []))
+        outage_s = self.longest_outage_s()
+        print(f"the time was away for {outage_s:.0f} s")
+        self.assertLess(outage_s, 60)
+
+    def view(self, gateway: Path) -> Any:
+        time.sleep(1)
+        return json.loads(run(self.clients[gateway] / "bin/meshtime", "mine", "--json", "--device", gateway).stdout)
+
+    def upgrade(self, device: Path) -> None:
+        """As the package does it. Old and new then hold each other's copies."""
+        self.assertEqual(self.tunnel.stop(device), 0)
+        self.clients[device] = BUILD
+        self.tunnel.start(device)
+        self.tunnel.await_time(device)
+        for each in self.tunnel.devices:
+            self.assertEqual(self.stamp(each)["copies"], 3)
 
 
 class ToALaterVersion(RunningMine):

@@ -8,7 +8,7 @@ import mine as programs
 from rig import BUILD, SOURCE, daemons
 from segments import is_log, read_rows, write_rows
 
-COMMITS = {"0.3": "6d3272b", "0.4": "42c1d7e", "0.5": "45e6edaa", "0.6": "241ade16"}
+COMMITS = {"0.3": "6d3272b", "0.4": "42c1d7e", "0.5": "45e6edaa", "0.6": "241ade16", "0.7": "d00d2e9d"}
 SKIPPED = 77
 
 
