@@ -82,6 +82,7 @@ void add_exposure(const Index& index, Figures& figures) {
   Violations found;
   figures["late_over_capacity"] = static_cast<double>(check_deadlines(index, found));
   check_exposure_is_said(index, found);
+  figures["deadlines_checked"] = index.outcome().untimed.empty() ? 1 : 0;
   for (const Breach& breach : {kNotClear, kExposureUnsaid}) {
     const auto tally = found.by_kind().find(breach);
     figures[std::string(breach.name)] =

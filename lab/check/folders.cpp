@@ -57,6 +57,7 @@ void merge_manifest(const Outcome& part, Outcome& whole) {
   append(&Outcome::losses);
   append(&Outcome::exposures);
   append(&Outcome::broken_forecasts);
+  if (whole.untimed.empty()) whole.untimed = part.untimed;
   for (const std::string& note : part.notes) {
     if (std::find(whole.notes.begin(), whole.notes.end(), note) == whole.notes.end())
       whole.notes.push_back(note);

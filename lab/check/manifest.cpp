@@ -42,7 +42,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessCost, device, cpu_s, true_s, private_b
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateChange, true_ns, device, against_counter_ppb, against_true_ppb)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateExtremes, count, furthest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outcome, setup, losses, exposures, broken_forecasts, seatings,
-                                                vehicles, events, radio, rates, processes, power, notes,
+                                                vehicles, events, radio, rates, processes, power, untimed, notes,
                                                 extra)
 
 constexpr int kManifestVersion = 1;

@@ -11,7 +11,7 @@ Violations check_promises(const Index& index) {
   check_flags(index, found);
   check_service(index, found);
   check_losses(index, found);
-  if (index.setup().mode == "sim") {
+  if (index.outcome().untimed.empty()) {
     check_deadlines(index, found);
     check_exposure_is_said(index, found);
   }

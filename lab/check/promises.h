@@ -16,7 +16,7 @@ void check_clocks(const Index& index, Violations& found);
 void check_records(const Index& index, Violations& found);
 /// Returns how many late stamps it excused, as the load was over the stated capacity.
 std::uint64_t check_deadlines(const Index& index, Violations& found);
-/// Part of it only in the simulator, as a late host's reports are old. Reports always count it.
+/// Neither is part of `check_promises` if the run is `untimed`. Reports always count them.
 void check_exposure_is_said(const Index& index, Violations& found);
 /// Promise 6's flags.
 void check_flags(const Index& index, Violations& found);

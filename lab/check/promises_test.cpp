@@ -14,9 +14,7 @@ using testing::IsEmpty;
 
 Kinds broken(const Outcome& run) {
   Kinds kinds;
-  Violations found = check_promises(Index(run));
-  check_deadlines(Index(run), found);
-  check_exposure_is_said(Index(run), found);
+  const Violations found = check_promises(Index(run));
   for (const auto& [breach, tally] : found.by_kind()) kinds.push_back(breach.name);
   return kinds;
 }
@@ -259,6 +257,18 @@ TEST(Promise4, ASimulationFailsByALateStampOnAnyRadio) {
       EXPECT_EQ(found.by_kind().contains(kStuck), wait > 180) << bit_rate << ", " << wait;
     }
   }
+}
+
+TEST(Promise4, ProcessesFailByLateAndUnreportedStampsUnlessTheirHostFellBehind) {
+  Outcome run = calm_run();
+  run.setup.mode = "run";
+  StampRow& stamp = add_stamp(run, 2, 30);
+  stamp.way_out_ns = at(100);
+  stamp.clear_ns = at(161);
+  run.exposures = {{at(150), 2, 120 * kSecond, 0}};
+  EXPECT_THAT(broken(run), ElementsAre("exposure_unsaid", "not_clear"));
+  run.untimed = "host 0 fell behind";
+  EXPECT_THAT(broken(run), IsEmpty());
 }
 
 TEST(Promise4, OnlyABacklogPastTheCapacityExcusesALateStamp) {

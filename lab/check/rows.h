@@ -253,6 +253,7 @@ struct Outcome {
   RateExtremes rates;
   std::vector<ProcessCost> processes;
   std::vector<PowerRow> power;
+  std::string untimed;  ///< Why late and unreported stamps cannot be charged to the devices, if they cannot.
   std::vector<std::string> notes;       ///< What a reader must know, such as "signatures were replaced".
   std::map<std::string, double> extra;  ///< Further figures for report.json, such as `wall_s`.
 };

@@ -131,6 +131,8 @@ std::string violation_lines(const Analysis& analysis) {
         fmt::format("  NOT CHECKED: whether {} records survived, as disks that may hold them were not read\n",
                     show(unread));
   }
+  if (const std::string& why = analysis.index.outcome().untimed; !why.empty())
+    text += fmt::format("  NOT CHECKED: whether stamps got clear in time, or were reported as exposed, as {}\n", why);
   if (const double excused = analysis.figures.at("late_over_capacity"); excused > 0)
     text += fmt::format("  excused: {} stamps got clear late where the load was over the capacity\n",
                         show(excused));

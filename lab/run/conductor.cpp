@@ -25,6 +25,7 @@ constexpr Nanos kStartDelay = 100 * kMillisecond;
 constexpr Nanos kLastReplies = 5 * kSecond;
 constexpr Nanos kStopPatience = 2 * kSecond;
 constexpr Nanos kQuickestIdleRounds = kSecond;
+constexpr Nanos kSlowSync = 5 * kSecond;  ///< In true time.
 
 /// Requests between two looks at the replies, so that a round adds little to a stamp's wait.
 constexpr int kRequestsAtOnce = 16;
@@ -218,6 +219,9 @@ class Conductor::Impl {
       for (std::size_t i = 0; i < kCounts; ++i) sums.counts.at(i) += board_.slot(device).counts.at(i);
     }
     logbook_.add(sums);
+    if (const auto spell = lag_.take_spell()) logbook_.add(*spell);
+    if (const Nanos took = board_.true_span(logbook_.take_longest_sync()); took >= kSlowSync)
+      logbook_.add(entry::SlowDisk{took});
   }
 
   void log_spending() {

@@ -1,5 +1,10 @@
 #include "lab/run/history.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
 namespace meshtime::lab::processes {
 namespace {
 
@@ -28,8 +33,24 @@ struct Historian {
     end_silences(opened.at, std::nullopt);
   }
   void operator()(const entry::Tally& tally) const {
-    if (!history->shifts.empty()) history->shifts.back().tally = tally;
+    if (history->shifts.empty()) return;
+    const entry::Tally before = std::exchange(history->shifts.back().tally, tally);
+    const auto gain = [&](Count what) {
+      const auto at = static_cast<std::size_t>(what);
+      return static_cast<Nanos>(tally.counts.at(at) - before.counts.at(at));
+    };
+    history->latest_frames =
+        std::max(history->latest_frames, gain(Count::late_ns) / std::max<Nanos>(gain(Count::reached), 1));
     saw(tally.at);
+  }
+  void operator()(const entry::Behind& spell) const {
+    Gap joined{spell.from, spell.to};
+    for (; !history->behind.empty() && history->behind.back().to >= joined.from; history->behind.pop_back())
+      joined.from = std::min(joined.from, history->behind.back().from);
+    history->behind.push_back(joined);
+  }
+  void operator()(const entry::SlowDisk& disk) const {
+    history->slowest_sync = std::max(history->slowest_sync, disk.took);
   }
   void operator()(const Cue& cue) const { history->decided.push_back(cue); }
   void operator()(const entry::Shared& shared) const { history->shared.push_back(shared.cue); }
@@ -48,6 +69,20 @@ struct Historian {
 };
 
 }  // namespace
+
+bool History::was_behind(Nanos at) const {
+  const auto next = std::ranges::lower_bound(behind, at, {}, &Gap::to);
+  return next != behind.end() && next->from <= at;
+}
+
+std::string History::why_untimed() const {
+  const HostIndex host = opened ? opened->host : 0;
+  if (!behind.empty() || latest_frames >= kSecond) return fmt::format("host {} fell behind", host);
+  if (slowest_sync > 0) return fmt::format("the disk of host {} took {} s to sync", host, slowest_sync / kSecond);
+  // The last news of where records were is then missing.
+  if (!closed || shifts.size() > 1) return fmt::format("the logbook of host {} has a gap", host);
+  return {};
+}
 
 History History::read(const std::filesystem::path& folder) {
   History history{.folder = folder};

@@ -12,6 +12,7 @@ void LagWatch::look() {
   most_behind_ = std::max(most_behind_, behind_);
   if (behind_ < kSecond) return;
   last_behind_ = now;
+  spell_ = {spell_ ? spell_->from : now - behind_, now};
   const DeviceNumber last =
       std::ranges::min(devices_, {}, [&](DeviceNumber each) { return lockstep_.limit_by(each, now, now); });
   // It may itself be held back by a device of another host.

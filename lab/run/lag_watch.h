@@ -6,6 +6,7 @@
 
 #include "lab/device/lockstep.h"
 #include "lab/run/hosts.h"
+#include "lab/run/logbook.h"
 
 namespace meshtime::lab::processes {
 
@@ -17,6 +18,9 @@ class LagWatch {
 
   /// Call it several times a second.
   void look();
+
+  /// The span in which the devices were behind, if they have been since the last call.
+  [[nodiscard]] std::optional<entry::Behind> take_spell() { return std::exchange(spell_, std::nullopt); }
 
   /// For the line of progress, and for the report. Each is empty unless the lag is, or was, a second or more.
   [[nodiscard]] std::string now_behind();
@@ -33,6 +37,7 @@ class LagWatch {
   Lockstep lockstep_;
   std::span<const DeviceNumber> devices_;
   std::map<DeviceNumber, Blame> blame_;
+  std::optional<entry::Behind> spell_;
   Nanos behind_ = 0;
   Nanos most_behind_ = 0;
   Nanos last_behind_ = 0;

@@ -10,6 +10,7 @@
 #include "common/base/error.h"
 #include "host/ipc/protocol.h"
 #include "host/os/files.h"
+#include "host/os/host_clock.h"
 
 namespace meshtime::lab::processes {
 namespace {
@@ -103,6 +104,11 @@ void Logbook::stop() {
   writer_.join();
 }
 
+Nanos Logbook::take_longest_sync() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(longest_sync_, 0);
+}
+
 void Logbook::write_blocks() {
   std::unique_lock lock(mutex_);
   for (bool last = false; !last;) {
@@ -115,6 +121,7 @@ void Logbook::write_blocks() {
     block.word(fingerprint(entries));
     block.sized(entries);
     const ByteView bytes = block.view();
+    const HostTime began = host_now();
     errno = ENOSPC;  // A short write sets none.
     const bool saved = pwrite(output_.get(), bytes.data(), bytes.size(), static_cast<off_t>(size_)) ==
                            static_cast<ssize_t>(bytes.size()) &&
@@ -122,6 +129,7 @@ void Logbook::write_blocks() {
     const std::string error = saved ? "" : ": " + errno_text();
     lock.lock();
     error_ = error;
+    longest_sync_ = std::max(longest_sync_, host_now() - began);
     if (saved) {
       size_ += bytes.size();
       continue;

@@ -172,6 +172,19 @@ struct Lapsed {
   static void fields(auto& io, auto& v) { io(v.from, v.to); }
 };
 
+/// The host's devices were a second or more behind true time, so clients waited for them.
+struct Behind {
+  Nanos from = 0;
+  Nanos to = 0;
+  static void fields(auto& io, auto& v) { io(v.from, v.to); }
+};
+
+/// The host's disk took seconds of true time to sync.
+struct SlowDisk {
+  Nanos took = 0;
+  static void fields(auto& io, auto& v) { io(v.took); }
+};
+
 /// The conductor stopped in good order.
 struct Closed {
   bool disks_read = false;
@@ -184,7 +197,7 @@ struct Closed {
 using Entry = std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp,
                            entry::Flag, entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note,
                            entry::Closed, entry::Spent, entry::Kept, entry::Aired, entry::Exposed,
-                           entry::Paused, entry::Touch, entry::Lapsed>;
+                           entry::Paused, entry::Touch, entry::Lapsed, entry::Behind, entry::SlowDisk>;
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);
@@ -206,6 +219,8 @@ class Logbook {
   void add(const Entry& entry);
   /// Waits until every entry is on the disk. Throws BadInput if some cannot be written.
   void close();
+  /// The longest that a sync has taken since the last call, in host time.
+  Nanos take_longest_sync();
 
  private:
   void write_blocks();
@@ -219,6 +234,7 @@ class Logbook {
   bool stopping_ = false;
   Writer waiting_;
   std::string error_;
+  Nanos longest_sync_ = 0;
   std::thread writer_;
 };
 

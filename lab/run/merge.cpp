@@ -59,11 +59,19 @@ struct Rows {
   std::set<DeviceNumber> unread;  ///< Devices whose disks, or whose archives, may exist and were not read.
   bool unlogged = false;          ///< Such a disk may hold what no logbook tells of.
 
-  void operator()(const entry::Asked& asked) const {
+  const History* reading = nullptr;
+  std::size_t unanswered_while_behind = 0;
+
+  void operator()(const entry::Asked& asked) {
     const entry::Seen& seen = asked.seen;
     // A process can answer in the moment between the instant of its `kill` and the signal.
     if (seen.at >= end || !replay->director().running(seen.device, seen.at)) return;
-    recorder->add(check::AnswerRow{asked.round, replay->observe(seen)});
+    const check::AnswerRow row{asked.round, replay->observe(seen)};
+    if (row.seen.answer.reason == Reason::daemon_silent && reading->was_behind(seen.at)) {
+      ++unanswered_while_behind;
+    } else {
+      recorder->add(row);
+    }
   }
   void operator()(const entry::Stamp& stamp) {
     if (!stamp.issued && !replay->director().running(stamp.seen.device, stamp.seen.at)) return;
@@ -93,6 +101,7 @@ struct Rows {
   void operator()(const auto& /*other*/) const {}
 
   void read(const History& host) {
+    reading = &host;
     read_logbook(host.folder / kLogbookFile, [this](const Entry& entry) { std::visit(*this, entry); });
     if (host.closed && host.closed->disks_read) return;
     if (const std::size_t absent = note_absent_disks(host); absent > 0) {
@@ -128,6 +137,10 @@ struct Rows {
   }
 
   void finish() {
+    if (unanswered_while_behind > 0) {
+      (*this)(entry::Note{fmt::format("NOT CHECKED: {} questions that got no answer while their host was behind",
+                                      unanswered_while_behind)});
+    }
     std::stable_sort(stamps.begin(), stamps.end(), [](const auto& a, const auto& b) {
       return a.first.seen.true_ns < b.first.seen.true_ns;
     });
@@ -160,6 +173,7 @@ void add_radio(const std::vector<History>& hosts, check::Outcome& outcome) {
   const double late_ns = ratio(sum(Count::late_ns), reached - sum(Count::collided));
   outcome.extra["handed_over_late_us"] = late_ns / kMicrosecond;
   if (late_ns < kOverloadedWhenLate) return;
+  outcome.untimed = "the machine did not keep up";
   outcome.notes.push_back(
       fmt::format("the machine did not keep up: frames were handed over {:.0f} ms late on average, which "
                   "lengthens waits; try a lower --speed, or more hosts",
@@ -183,6 +197,7 @@ std::size_t note_outages(const std::vector<History>& hosts, check::Outcome& outc
   std::size_t lost = 0;
   for (const History& host : hosts) {
     const HostIndex index = host.opened ? host.opened->host : 0;
+    if (outcome.untimed.empty()) outcome.untimed = host.why_untimed();
     if (host.shifts.size() > 1)
       outcome.notes.push_back(fmt::format("host {} started {} times", index, host.shifts.size()));
     if (!host.closed) outcome.notes.push_back(fmt::format("the logbook of host {} ends abruptly", index));
@@ -255,7 +270,7 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   outcome.extra["hosts"] = run.hosts;
   outcome.extra["speed"] = run.speed;
   if (hosts.size() < run.hosts)
-    outcome.notes.push_back(fmt::format("{} hosts left no logbook", run.hosts - hosts.size()));
+    outcome.untimed = outcome.notes.emplace_back(fmt::format("{} hosts left no logbook", run.hosts - hosts.size()));
   if (end < scenario.duration)
     outcome.notes.push_back(fmt::format("the run was stopped at {} s", end / kSecond));
   const std::size_t crashes = note_outages(hosts, outcome);

@@ -279,6 +279,7 @@ event = [
         self.expect(0, "merge", *shares, "--out", out)
         report = Report(out)
         self.assertIn("host 0 started 2 times", report.figures["notes"])
+        self.assertEqual(report.figures["deadlines_checked"], 0)
         self.assertEqual(len({row["device"] for row in report.rows("answers", None, 120, 125)}), DEVICES - 3)
         self.assertEqual(len({row["device"] for row in report.rows("answers", None, 130) if row["time_ns"]}), DEVICES)
         self.assertEqual({row["recovered"] for row in report.rows("stamps") if row["issued_ns"]}, {"1"})
