@@ -9,7 +9,7 @@ from typing import Any, Optional
 
 from host import Host, edges_in
 from protocol import STAMPED, Line, Reply, digest_of, fingerprint, get_request
-from rows import STATUSES, SURFACE, Edges, Fetched, Issued, Listed, Row, Vouched
+from rows import STATUSES, SURFACE, Edges, Fetched, Issued, Listed, Row, Sought, Vouched
 
 SURFACE_ARCHIVE = "surface-archive"
 MIRROR = "mirror"
@@ -76,10 +76,12 @@ def audit(host: Host, stamps: list[Issued], everywhere: bool) -> None:
     out = host.writer("audit")
     device_of = {host.meshtime("--device", host.folder(device), "status").get("device"): device
                  for device in host.devices}
+    up = {device for number, device in device_of.items() if number is not None}
     others = [*host.devices, *([SURFACE] if surface_of(host).exists() else [])]
 
     def fetch(stamp: Issued) -> list[Row]:
         seen: list[Row] = []
+        replied = set()
         for device in sorted(others, key=lambda other: other != stamp.device):
             record = get(host, device, stamp)
             if record:
@@ -88,10 +90,12 @@ def audit(host: Host, stamps: list[Issued], everywhere: bool) -> None:
                 for holder in {device_of[number] for number in vouched.holders if number in device_of}:
                     if (copy := get(host, holder, stamp)) is not None:
                         seen.append(Fetched(holder, stamp.id, host.true(), fingerprint(copy) if copy else "", ""))
-                break
-            if record is not None and device == stamp.device:
-                seen.append(Fetched(device, stamp.id, host.true(), "", ""))
-        return seen
+                return seen
+            if record is not None:
+                replied.add(device)
+                if device == stamp.device:
+                    seen.append(Fetched(device, stamp.id, host.true(), "", ""))
+        return [*seen, Sought(stamp.id)] if up and up <= replied else seen
 
     first = {stamp.id: stamp for stamp in reversed(stamps) if everywhere or stamp.device in host.devices}
     with ThreadPoolExecutor(min(4, os.cpu_count() or 1)) as pool:

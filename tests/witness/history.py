@@ -6,8 +6,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple, Optional
 
-from rows import (SECOND, Asked, Assured, Broke, Doubted, Failed, Fetched, Issued, Listed, Row, Silent, Start, Streamed,
-                  Surveyed, Told, Vouched, Watched)
+from rows import (SECOND, Asked, Assured, Broke, Doubted, Failed, Fetched, Issued, Listed, Row, Silent, Sought, Start,
+                  Streamed, Surveyed, Told, Vouched, Watched)
 
 LIES = ("lie", "quiet_lie")  # The second need not be flagged.
 LOST_DISKS = ("empty", "old")
@@ -53,6 +53,7 @@ class History:
         self.failures = [row for row in rows if isinstance(row, Failed)]
         self.watches = [row for row in rows if isinstance(row, Watched)]
         self.doubts = [row for row in rows if isinstance(row, Doubted)]
+        self.sought = {row.id for row in rows if isinstance(row, Sought)}
         self.vouched = {row.id: row for row in rows if isinstance(row, Vouched)}
         self.listed = [row for row in rows if isinstance(row, Listed)]
         self.archived = {each for row in self.listed if row.at_surface for each in row.tries}

@@ -75,6 +75,7 @@ def report(history: History) -> dict[str, Any]:
     return {
         "version": 2,
         "broken": dict(kinds),
+        "records_not_checked": len(record_promises.unchecked(history)),
         "hosts": len({start.host for start in history.starts}),
         "devices": len({row.device for row in history.answers}),
         "seconds": (max(row.until for row in readings) - history.starts[0].zero) // SECOND,
@@ -101,7 +102,7 @@ def report(history: History) -> dict[str, Any]:
         "eras": len({row.answer.era for row in readings}),
         "records_of_lost_disks": sum(history.struck(LOST_DISKS, stamp.device, stamp.at, 2 * stamp.at)
                                      for stamp in history.stamps),
-        "records_lost": len(record_promises.unrecovered(history)),
+        "records_lost": sum(stamp.id in history.sought for stamp in record_promises.unrecovered(history)),
         "refusals": dict(Counter(failure.error[:70] for failure in history.failures).most_common(SHOWN)),
         "flagged_after_ns": [time_to_flag(history, lie) for lie in history.faults if lie.kind == "lie"],
         "calm_half_width_us": spread([half_width_us(row.answer.interval) for row in owed_mine_wide(history, readings)]),

@@ -26,9 +26,20 @@ def unrecovered(history: History) -> list[Issued]:
     return [stamp for stamp in covered(history) if not any(row.verdict for row in history.fetches[stamp.id])]
 
 
+def missed(history: History) -> list[Issued]:
+    """Those of them that had to survive."""
+    return [stamp for stamp in unrecovered(history)
+            if stamp.copies >= FULL_COPIES or not history.struck(LOST_DISKS, stamp.device, stamp.at, NEVER)]
+
+
+def unchecked(history: History) -> list[Issued]:
+    """No audit has looked for these, so they are called neither lost nor kept."""
+    return [stamp for stamp in missed(history) if stamp.id not in history.sought]
+
+
 def kept(history: History) -> Iterator[Breach]:
-    for stamp in unrecovered(history):
-        if stamp.copies >= FULL_COPIES or not history.struck(LOST_DISKS, stamp.device, stamp.at, NEVER):
+    for stamp in missed(history):
+        if stamp.id in history.sought:
             yield Breach(4, "lost", str(stamp))
     for stamp in covered(history):
         for row in history.fetches[stamp.id]:

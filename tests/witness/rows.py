@@ -103,6 +103,11 @@ class Fetched(NamedTuple):
     verdict: str
 
 
+class Sought(NamedTuple):
+    """An audit asked all of one machine's devices for the record, while the mine was up, and none had it."""
+    id: str
+
+
 class Vouched(NamedTuple):
     """What `verify` made of the receipts that came with a stamp. Devices have their numbers in the roster."""
     id: str
@@ -176,7 +181,7 @@ class Broke(NamedTuple):
 
 
 Row = Union[Start, Told, Silent, Asked, Issued, Doubted, Failed, Fetched, Vouched, Listed, Assured, Surveyed, Watched,
-            Streamed, Broke]
+            Streamed, Broke, Sought]
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Row)}
 
 

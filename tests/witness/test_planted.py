@@ -10,8 +10,8 @@ import lab_rows
 import rows
 from audit import VERIFIED
 from history import Fault, History, Ordered
-from rows import (SECOND, SYNCHRONIZED, Answer, Asked, Assured, Doubted, Failed, Fetched, Issued, Listed, Row, Start,
-                  Streamed, Surveyed, Told, Vouched, Watched)
+from rows import (SECOND, SYNCHRONIZED, Answer, Asked, Assured, Doubted, Failed, Fetched, Issued, Listed, Row, Sought,
+                  Start, Streamed, Surveyed, Told, Vouched, Watched)
 from time_promises import conflicts
 
 US = 1000
@@ -133,15 +133,21 @@ class Planted(unittest.TestCase):
 
     def test_records_are_kept(self) -> None:
         self.gives("", *stamp(), found())
-        self.gives("lost", *stamp())
+        self.gives("lost", *stamp(), Sought("a"))
         self.gives("changed", *stamp(), found(sha="other"))
         self.gives("not_verified", *stamp(), found(verdict="a signature does not hold"))
         self.gives("forgotten", *stamp(), found(sha="", verdict=""), found())
 
+    def test_a_record_that_was_not_looked_for_is_not_checked(self) -> None:
+        lacking = found(sha="", verdict="")._replace(device=rows.SURFACE)
+        for more, counts in (([], (1, 0)), ([lacking], (1, 0)), ([Sought("a")], (0, 1)), ([found()], (0, 0))):
+            report = judge.report(History([START, told(0, AT), *stamp(), *more]))
+            self.assertEqual((report["records_not_checked"], report["broken"].get("4 lost", 0)), counts)
+
     def test_only_a_record_with_few_copies_may_go_with_its_disk(self) -> None:
-        self.gives("", *stamp(copies=2), faults=(fault("empty"),))
-        self.gives("lost", *stamp(copies=3), faults=(fault("empty"),))
-        self.gives("lost", *stamp(copies=1), faults=(fault("power"),))
+        self.gives("", *stamp(copies=2), Sought("a"), faults=(fault("empty"),))
+        self.gives("lost", *stamp(copies=3), Sought("a"), faults=(fault("empty"),))
+        self.gives("lost", *stamp(copies=1), Sought("a"), faults=(fault("power"),))
 
     def test_ids_and_retry_keys(self) -> None:
         self.gives("id_twice", *stamp(), *stamp(key="other"), found())

@@ -99,7 +99,10 @@ def check(options: argparse.Namespace) -> int:
         out.close()
     report = judge.report(history)
     print(json.dumps(report, indent=1))
-    return int(bool(report["broken"]))
+    if unchecked := report["records_not_checked"]:
+        print(f"witness: NOT CHECKED: whether {unchecked} records survived, as no audit has looked for them "
+              "in a running mine", file=sys.stderr)
+    return int(bool(report["broken"] or unchecked))
 
 
 def parser() -> argparse.ArgumentParser:
@@ -123,7 +126,7 @@ def parser() -> argparse.ArgumentParser:
     again.add_argument("--missing", action="store_true", help="ask every device for what `check --missing` listed")
     again.add_argument("--rest", action="store_true", help="look here for whatever no audit has found, as in a mirror")
     commands.add_parser("collect", parents=[on_host], help="list the events on the disks, once the mine has stopped")
-    verdict = commands.add_parser("check", help="check the records of all machines; exits 1 if a promise is broken")
+    verdict = commands.add_parser("check", help="check the records of all machines; exits 1 unless all promises held")
     verdict.add_argument("records", type=Path, nargs="+")
     verdict.add_argument("--faults", type=Path, help="the faults that were injected; by default those that --lab shows")
     verdict.add_argument("--lab", type=Path, help="the folder of `meshtime-lab merge`, for what only the lab knows")
