@@ -92,6 +92,7 @@ const std::vector<double>& Load::backlog_for(Device device) {
 }
 
 bool Load::within_capacity(Device device, Nanos from, Nanos to) {
+  if (index_->setup().within_capacity) return true;
   const std::span seconds = std::span(backlog_for(device)).first(second_of(to) + 1).subspan(second_of(from));
   return std::ranges::max(seconds) <= kLongestBacklogSeconds;
 }

@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Site, tunnel, metres, vehicle, a
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tunnel, name, from, to, length_m)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, scenario, mode, seed, start_ns, duration_ns, settle_ns,
                                                 tolerated_faults, tick_ns, frames_per_s, max_frame_bytes,
-                                                bit_rate, channels, loss, batteries, calendar,
+                                                bit_rate, channels, loss, within_capacity, batteries, calendar,
                                                 calendar_error_ns, roster_date_ns, start_within_ns, tunnels,
                                                 sites)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seating, era, voters, quorum)

@@ -279,6 +279,8 @@ TEST(Promise4, OnlyABacklogPastTheCapacityExcusesALateStamp) {
     add_stamp(run, 2, 100).way_out_ns = at(100);
     overload(run, from, to);
     EXPECT_EQ(broken(run).empty(), excused) << "a load from " << from << " to " << to;
+    run.setup.within_capacity = true;
+    EXPECT_THAT(broken(run), Contains("not_clear")) << "nothing excuses a load that is said to be within it";
   }
 }
 

@@ -174,6 +174,7 @@ struct Setup {
   std::int64_t bit_rate = 1'000'000;
   std::int64_t channels = 1;
   double loss = 0;
+  bool within_capacity = false;  ///< The scenario says so of its load, which then excuses nothing.
   bool batteries = false;
   std::string calendar = "battery";  ///< Or `saved`, or `none`.
   Nanos calendar_error_ns = 0;       ///< The most that a sound one is out at 0 s, its tick included.

@@ -16,6 +16,7 @@ check::Outcome load_of(const Scenario& scenario) {
   mine.plan(scenario.duration);
   check::Outcome run;
   run.setup = describe_setup(mine, "sim");
+  run.setup.within_capacity = false;
   run.vehicles = describe_vehicles(mine, scenario.duration);
   Director director(mine);
   StampSchedule stamps(scenario);
@@ -42,8 +43,11 @@ std::size_t devices_over_capacity(const check::Outcome& run) {
 
 TEST(Load, OfTheTargetAndTheAccidentsIsWithinTheCapacity) {
   for (const char* name : {"rockburst", "early-rockburst", "aftershocks", "district-accident",
-                           "buried-gateway", "dense-level", "small-dense", "busy-road"})
-    EXPECT_EQ(devices_over_capacity(load_of(shipped(name))), 0U) << name;
+                           "buried-gateway", "dense-level", "small-dense", "busy-road", "rockburst-district", "working-mine", "working-district", "working-accident"}) {
+    const Scenario scenario = shipped(name);
+    EXPECT_EQ(devices_over_capacity(load_of(scenario)), 0U) << name;
+    EXPECT_TRUE(describe_setup(Mine(scenario), "sim").within_capacity) << name << " has an excuse on other seeds";
+  }
 }
 
 TEST(Load, OfAftershocksOnOneChannelIsOverIt) {

@@ -98,8 +98,8 @@ RosterPtr Cast::roster(const Scheme& scheme) const {
                                           scheme);
     return links.empty() ? founded : RosterAuthority(authority(scheme), kSealed).survey(*founded, links);
   };
-  // A real mine comes to these voters by `reseat`, after its survey.
-  return seating(nominees(*seating({})));
+  const RosterPtr as_founded = seating({});
+  return scenario_->reseated ? seating(nominees(*as_founded)) : as_founded;
 }
 
 std::vector<DeviceNumber> Cast::voters(const Roster& roster) const {

@@ -8,10 +8,9 @@
 namespace meshtime::lab {
 namespace {
 
-// Drawn at random, one roster in eight has none on either side.
-TEST(Cast, TheRockburstLeavesAQuorumOnThePortalsSide) {
-  for (int seed = 1; seed <= 16; ++seed) {
-    const Scenario scenario = shipped("rockburst", {"seed=" + std::to_string(seed), "mine.vehicles=0"});
+void expect_a_quorum_after_the_rockburst(const std::string& setting, int seeds) {
+  for (int seed = 1; seed <= seeds; ++seed) {
+    const Scenario scenario = shipped("rockburst", {"seed=" + std::to_string(seed), "mine.vehicles=0", setting});
     const Mine mine(scenario);
     const Reach open = scenario.layout.reach({}, 1e9, mine.blockages(402 * kSecond));
     const Cast cast(scenario);
@@ -19,8 +18,27 @@ TEST(Cast, TheRockburstLeavesAQuorumOnThePortalsSide) {
     const auto is_open = [&](DeviceNumber voter) {
       return distance_to(open, scenario.layout.place_of(voter)).has_value();
     };
-    EXPECT_GE(std::ranges::count_if(cast.voters(*roster), is_open), roster->quorum()) << seed;
+    EXPECT_GE(std::ranges::count_if(cast.voters(*roster), is_open), roster->quorum())
+        << "no quorum on seed " << seed;
   }
+}
+
+TEST(Cast, TheRockburstLeavesAQuorumOnThePortalsSide) {
+  expect_a_quorum_after_the_rockburst("roster.reseated=true", 16);
+}
+
+TEST(Cast, DISABLED_SoItDoesWithTheVotersOfTheFounding) {
+  expect_a_quorum_after_the_rockburst("roster.reseated=false", 32);
+}
+
+TEST(Cast, ASurveyAloneMovesNoSeat) {
+  const auto voters = [](const std::string& setting) {
+    const Scenario scenario = shipped("aftershocks", {setting});
+    const Cast cast(scenario);
+    return cast.voters(*cast.roster(ed25519()));
+  };
+  EXPECT_EQ(voters("roster.reseated=false"), voters("roster.surveyed=0"));
+  EXPECT_NE(voters("roster.reseated=false"), voters("roster.reseated=true"));
 }
 
 }  // namespace

@@ -191,6 +191,7 @@ void read_small_tables(Keys& top, Scenario& scenario) {
   roster.whole("tolerated_faults", scenario.tolerated_faults, 0, 1);
   roster.number("frames_per_s", scenario.frames_per_s, 0.01, 100);
   roster.number("surveyed", scenario.surveyed, 0, 1);
+  roster.flag("reseated", scenario.reseated);
   roster.flag("coordinates", scenario.has_coordinates);
   roster.refuse_others("in [roster]");
 
@@ -201,6 +202,7 @@ void read_small_tables(Keys& top, Scenario& scenario) {
   Keys load = top.table("load");
   load.number("stamps_per_s", scenario.stamps_per_s, 0, 1e6);
   load.number("zipf", scenario.zipf, 0, 10);
+  load.flag("within_capacity", scenario.within_capacity);
   read_sensors(load, scenario);
   load.refuse_others("in [load]");
 }
