@@ -42,5 +42,9 @@ def case(folder: Path) -> None:
         # While the old history is in earshot, the gateway knows of a fork, and rightly gives nobody a GO.
         eventually(120, lambda: is_in_the_mine() and (goes(mine, 0, "gas-7") or "forked_roster" in kinds(mine, 0)),
                    "the unit took the replaced key's roster, and cannot join the mine")
+        # Running devices would remember it for over twenty minutes.
+        mine.stop()
+        mine.start(*range(6))
+        eventually(240, lambda: goes(mine, 0, "gas-7"), "the newcomer gets no GO once the old history is gone")
     finally:
         say(view(mine, 0, "gas-7"), at(mine, 5, "roster", "install", mine.roster).stderr)
