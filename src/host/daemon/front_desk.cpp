@@ -21,13 +21,13 @@ constexpr Nanos kLongPause = 15 * kSecond;
 }  // namespace
 
 FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
-                     ipc::Report& status, DiskThread& disk)
+                     ipc::Report& status, DiskThread& disk, const KnownRosters& rosters)
     : device_(device),
       platform_(platform),
       status_(status),
       clients_(loop, folder, std::bind_front(&Platform::reading_since, &platform),
                std::bind_front(&FrontDesk::take, this)),
-      logs_(clients_, device, status.device, disk),
+      logs_(clients_, device, status.device, disk, rosters),
       alarms_(folder, device, platform, disk) {
   const auto counter = platform.host_counter();
   const std::uint64_t clock = counter ? unbroken_name(host_id(), *counter) : 0;
@@ -141,7 +141,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
     clients_.reply(to, ipc::Refusal{"that is too long to be a stamp's id"});
   } else if (const auto ticket = admit({to}, platform_.now())) {
     platform_.on_call();
-    device_.get(*ticket, request.id, platform_.now());
+    device_.get(*ticket, request.id, platform_.now(), request.at_once);
   }
 }
 
@@ -233,6 +233,21 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskCensus& request) {
   const auto [report, problem] = device_.census(request.call, platform_.now());
   if (problem) return clients_.reply(to, ipc::Refusal{problem.why()});
   clients_.reply(to, report);
+}
+
+void FrontDesk::give_assurances(const std::function<void(std::span<const Outlook>)>& publish) {
+  for (const auto& [to, until] : std::exchange(to_assure_, {})) {
+    try {
+      const Counter now = platform_.now();
+      const std::vector<Outlook> outlooks = device_.assure(until, now);
+      if (!outlooks.empty()) publish(outlooks);
+      if ((outlooks.empty() ? now : outlooks.back().base + outlooks.back().horizon) < until)
+        throw std::runtime_error("its forecast no longer reaches so far");
+      handle(to, ipc::Now{});
+    } catch (const std::runtime_error& error) {
+      clients_.reply(to, ipc::Refusal{error.what()});
+    }
+  }
 }
 
 void FrontDesk::list_newcomers() {

@@ -410,6 +410,16 @@ TEST_F(MineViewTest, AMineIsNotHealthyWhileThoseBeyondAFallAreYetToBeCalledSilen
   EXPECT_EQ(view().verdict(), "Unknown");
 }
 
+TEST_F(MineViewTest, TheMissingAreNamedBesideAnotherFinding) {
+  report.devices[2].age = report.devices[3].age = 60 * kSecond;
+  report.devices[1].health.lost = {2, 3};
+  report.devices[4].health.battery = {Battery::Supply::low};
+  const MineView mine = view();
+  ASSERT_TRUE(mine.has("low_battery"));
+  EXPECT_EQ(mine.findings.back().kind, "late");
+  EXPECT_EQ(mine.findings.back().devices.size(), 2);
+}
+
 TEST_F(MineViewTest, TheCellThatRunsOutFirstIsChangedFirstAndAnUnknownOneSaysSo) {
   using enum Battery::Supply;
   report.devices[0].health.battery = {mains};
@@ -475,6 +485,17 @@ TEST_F(MineViewTest, AStampThatIsExposedForOverAMinuteIsNotHealthy) {
   std::vector<Metric> metrics;
   add_mine_metrics(metrics, view());
   EXPECT_THAT(to_prometheus(metrics), HasSubstr("\nmeshtime_mine_oldest_exposed_seconds 64"));
+}
+
+TEST_F(MineViewTest, ASmallMineWithOneArchiveSaysWhyItsStampsAreExposedAndStaysHealthy) {
+  update(RosterAuthority(test_key(~0U), TrueTime{}).revoke(*roster, std::vector<DeviceId>{4}));
+  report.devices.pop_back();
+  report.devices[2].health.exposed_for = 64 * kSecond;
+  EXPECT_FALSE(view().has("exposed"));
+  EXPECT_EQ(view().oldest_exposed, 64 * kSecond);
+  EXPECT_THAT(view().records(), HasSubstr("has one gateway"));
+  report.devices[2].health.backlog_age = 40 * kSecond;
+  EXPECT_TRUE(view().has("exposed"));
 }
 
 TEST_F(MineViewTest, ItAdvisesNoCommandOnAGatewayThatIsDead) {
