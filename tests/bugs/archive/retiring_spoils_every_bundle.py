@@ -27,7 +27,7 @@ def case(folder: Path) -> None:
     text("seal", archive)
     text("segments", "retire", archive, shelf, "--keep-days", 0)
 
-    time.sleep(280)  # The retired segment has trails too, which bear on the minutes around them.
+    time.sleep(220)  # The retired segment's last trails bear on spans up to 200 s later, give or take a trail's 20 s.
     [blast] = mine.stamp(1, "blast")
     uploaded(mine, "after the blast")
     text("collect", archive, kept)
