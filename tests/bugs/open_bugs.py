@@ -33,6 +33,7 @@ class Bug:
     sometimes: bool = False
     breaks: Sequence[str] = ()
     most: int | None = None
+    figure: Sequence[float] = ()
     tries: int = 6
     rank: int = 2
     impossible: bool = False
@@ -40,6 +41,11 @@ class Bug:
 
     def names(self, breach: str) -> bool:
         return breach in (*self.breaks, *re.findall(r"\w+", self.fails_with))
+
+    def explains(self, failure: str) -> bool:
+        """The first group in `fails_with` is a figure, if the bug has a range for one."""
+        found = re.search(self.fails_with, failure)
+        return bool(found and (not self.figure or self.figure[0] <= float(found[1] or self.figure[0]) <= self.figure[1]))
 
     def heading(self) -> str:
         return IMPOSSIBLE if self.impossible else next(HEADINGS[kinds] for kinds in HEADINGS if self.name[0] in kinds)

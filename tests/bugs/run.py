@@ -70,7 +70,7 @@ def judge(case: str, failure: str | None, bugs: list[open_bugs.Bug]) -> str | No
     named = [bug for bug in bugs if bug.test == case]
     beside = [bug for bug in bugs if case in bug.also]
     unnamed = [kind for kind in breaches_in(failure or "") if not any(bug.names(kind) for bug in named + beside)]
-    if failure is None or not any(re.search(bug.fails_with, failure) for bug in named):
+    if failure is None or not any(bug.explains(failure) for bug in named):
         if failure is not None and not (beside and re.fullmatch(r"broken promises: [a-z_, ]+", failure)):
             return "It fails, but not as its open bug does" if named else "It fails"
         if not unnamed and (mended := [bug.name for bug in named if not bug.sometimes]):

@@ -21,6 +21,11 @@ class Judging(unittest.TestCase):
         self.assertIsNotNone(judge(BUG.test, "time ran backward", [BUG]))
         self.assertIsNotNone(judge(BUG.test, None, [BUG]))
 
+    def test_an_open_bug_may_get_no_worse_than_is_known(self) -> None:
+        known = dataclasses.replace(BUG, fails_with=r"(\d+) stamps are lost", figure=[2, 9])
+        for lost in range(12):
+            self.assertEqual(judge(BUG.test, f"{lost} stamps are lost", [known]) is None, 2 <= lost <= 9, lost)
+
     def test_a_named_breach_does_not_excuse_another_beside_it(self) -> None:
         slow = dataclasses.replace(BUG, fails_with="no_service|not_clear: promise 4", breaks=["no_time"])
         self.assertIsNone(judge(BUG.test, "broken promises: no_time, no_service\nmore", [slow]))
