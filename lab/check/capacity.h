@@ -16,7 +16,8 @@ class Load {
   explicit Load(const Index& index);
 
   /// Whether air that carried just the stated capacity would never have been over 30 s behind in [from, to],
-  /// around the device. For a vehicle, that is asked of the whole mine. It is always so if the scenario says that.
+  /// around the device. For a vehicle, that is asked of the whole mine. It is always so if the scenario says
+  /// that.
   bool within_capacity(Device device, Nanos from, Nanos to);
 
  private:

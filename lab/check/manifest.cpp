@@ -25,9 +25,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Site, tunnel, metres, vehicle, a
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tunnel, name, from, to, length_m)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, scenario, mode, seed, start_ns, duration_ns, settle_ns,
                                                 tolerated_faults, tick_ns, frames_per_s, max_frame_bytes,
-                                                bit_rate, channels, loss, within_capacity, batteries, calendar,
-                                                calendar_error_ns, roster_date_ns, start_within_ns, tunnels,
-                                                sites)
+                                                bit_rate, channels, loss, within_capacity, batteries,
+                                                calendar, calendar_error_ns, roster_date_ns, start_within_ns,
+                                                tunnels, sites)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seating, era, voters, quorum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sighting, true_ns, device, tunnel, metres)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Loss, id, in_range, holders, erasers)
@@ -42,8 +42,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessCost, device, cpu_s, true_s, private_b
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateChange, true_ns, device, against_counter_ppb, against_true_ppb)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateExtremes, count, furthest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outcome, setup, losses, exposures, broken_forecasts, seatings,
-                                                vehicles, events, radio, rates, processes, power, untimed, notes,
-                                                extra)
+                                                vehicles, events, radio, rates, processes, power, untimed,
+                                                notes, extra)
 
 constexpr int kManifestVersion = 1;
 

@@ -132,7 +132,8 @@ std::string violation_lines(const Analysis& analysis) {
                     show(unread));
   }
   if (const std::string& why = analysis.index.outcome().untimed; !why.empty())
-    text += fmt::format("  NOT CHECKED: whether stamps got clear in time, or were reported as exposed, as {}\n", why);
+    text += fmt::format(
+        "  NOT CHECKED: whether stamps got clear in time, or were reported as exposed, as {}\n", why);
   if (const double excused = analysis.figures.at("late_over_capacity"); excused > 0)
     text += fmt::format("  excused: {} stamps got clear late where the load was over the capacity\n",
                         show(excused));

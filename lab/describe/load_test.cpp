@@ -43,10 +43,12 @@ std::size_t devices_over_capacity(const check::Outcome& run) {
 
 TEST(Load, OfTheTargetAndTheAccidentsIsWithinTheCapacity) {
   for (const char* name : {"rockburst", "early-rockburst", "aftershocks", "district-accident",
-                           "buried-gateway", "dense-level", "small-dense", "busy-road", "rockburst-district", "working-mine", "working-district", "working-accident"}) {
+                           "buried-gateway", "dense-level", "small-dense", "busy-road", "rockburst-district",
+                           "working-mine", "working-district", "working-accident"}) {
     const Scenario scenario = shipped(name);
     EXPECT_EQ(devices_over_capacity(load_of(scenario)), 0U) << name;
-    EXPECT_TRUE(describe_setup(Mine(scenario), "sim").within_capacity) << name << " has an excuse on other seeds";
+    EXPECT_TRUE(describe_setup(Mine(scenario), "sim").within_capacity)
+        << name << " has an excuse on other seeds";
   }
 }
 

@@ -78,7 +78,8 @@ bool History::was_behind(Nanos at) const {
 std::string History::why_untimed() const {
   const HostIndex host = opened ? opened->host : 0;
   if (!behind.empty() || latest_frames >= kSecond) return fmt::format("host {} fell behind", host);
-  if (slowest_sync > 0) return fmt::format("the disk of host {} took {} s to sync", host, slowest_sync / kSecond);
+  if (slowest_sync > 0)
+    return fmt::format("the disk of host {} took {} s to sync", host, slowest_sync / kSecond);
   // The last news of where records were is then missing.
   if (!closed || shifts.size() > 1) return fmt::format("the logbook of host {} has a gap", host);
   return {};

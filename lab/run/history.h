@@ -37,8 +37,8 @@ struct History {
   std::vector<Outage> outages;
   std::vector<Gap> pauses;
   std::vector<Gap> lapses;
-  std::vector<Gap> behind;     ///< In order, and apart.
-  Nanos slowest_sync = 0;      ///< Zero unless the disk was slow.
+  std::vector<Gap> behind;  ///< In order, and apart.
+  Nanos slowest_sync = 0;   ///< Zero unless the disk was slow.
   Nanos latest_frames = 0;  ///< The most that frames were handed over late, on average between two tallies.
   std::vector<std::pair<HostIndex, Gap>> silences;  ///< Of other hosts.
   std::optional<entry::Closed> closed;              ///< Of the last shift.

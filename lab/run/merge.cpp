@@ -138,8 +138,9 @@ struct Rows {
 
   void finish() {
     if (unanswered_while_behind > 0) {
-      (*this)(entry::Note{fmt::format("NOT CHECKED: {} questions that got no answer while their host was behind",
-                                      unanswered_while_behind)});
+      (*this)(
+          entry::Note{fmt::format("NOT CHECKED: {} questions that got no answer while their host was behind",
+                                  unanswered_while_behind)});
     }
     std::stable_sort(stamps.begin(), stamps.end(), [](const auto& a, const auto& b) {
       return a.first.seen.true_ns < b.first.seen.true_ns;
@@ -270,7 +271,8 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   outcome.extra["hosts"] = run.hosts;
   outcome.extra["speed"] = run.speed;
   if (hosts.size() < run.hosts)
-    outcome.untimed = outcome.notes.emplace_back(fmt::format("{} hosts left no logbook", run.hosts - hosts.size()));
+    outcome.untimed =
+        outcome.notes.emplace_back(fmt::format("{} hosts left no logbook", run.hosts - hosts.size()));
   if (end < scenario.duration)
     outcome.notes.push_back(fmt::format("the run was stopped at {} s", end / kSecond));
   const std::size_t crashes = note_outages(hosts, outcome);

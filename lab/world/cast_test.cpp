@@ -10,7 +10,8 @@ namespace {
 
 void expect_a_quorum_after_the_rockburst(const std::string& setting, int seeds) {
   for (int seed = 1; seed <= seeds; ++seed) {
-    const Scenario scenario = shipped("rockburst", {"seed=" + std::to_string(seed), "mine.vehicles=0", setting});
+    const Scenario scenario =
+        shipped("rockburst", {"seed=" + std::to_string(seed), "mine.vehicles=0", setting});
     const Mine mine(scenario);
     const Reach open = scenario.layout.reach({}, 1e9, mine.blockages(402 * kSecond));
     const Cast cast(scenario);

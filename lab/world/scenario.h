@@ -245,7 +245,7 @@ struct Scenario {
   OscillatorSettings oscillator;
   int tolerated_faults = 1;
   double frames_per_s = 2;
-  double surveyed = 1;  ///< The share of the fixed devices that the roster's survey has, from the first on.
+  double surveyed = 1;   ///< The share of the fixed devices that the roster's survey has, from the first on.
   bool reseated = true;  ///< After that survey. Otherwise the voters are those that it was founded with.
   bool within_capacity = false;  ///< The load is said to be, so it excuses nothing.
   bool has_coordinates = false;  ///< For the devices of the first tunnel, which is taken to be straight.
