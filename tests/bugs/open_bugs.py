@@ -45,7 +45,7 @@ class Bug:
     def explains(self, failure: str) -> bool:
         """The first group in `fails_with` is a figure, if the bug has a range for one."""
         found = re.search(self.fails_with, failure)
-        return bool(found and (not self.figure or self.figure[0] <= float(found[1] or self.figure[0]) <= self.figure[1]))
+        return bool(found and (not self.figure or self.figure[0] <= float(found[1]) <= self.figure[1]))
 
     def heading(self) -> str:
         return IMPOSSIBLE if self.impossible else next(HEADINGS[kinds] for kinds in HEADINGS if self.name[0] in kinds)
