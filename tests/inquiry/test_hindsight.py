@@ -96,10 +96,10 @@ class Hindsight(Played):
         self.assertGreater(len(sound), 0.9 * len(rows))
         self.assertEqual(len({rows[name]["hindsight"] for name in sound}), 1)
         tight = [half_width(rows[name], "hindsight_") <= 200 for name in sound if not self.is_sealed(name)]
-        self.assertGreater(sum(tight), 0.8 * len(tight))
+        self.assertGreater(sum(tight), 0.85 * len(tight))
         sealed = list(filter(self.is_sealed, sound))
         self.assertGreater(max(half_width(before[name]) for name in sealed if name in before), 5000)
-        self.assertLess(max(half_width(rows[name], "hindsight_") for name in sealed), 3000)
+        self.assertLess(max(half_width(rows[name], "hindsight_") for name in sealed), 2000)
         bounds = [(int(self.stamps[name]["true_ns"]), int(rows[name]["hindsight_earliest_ns"]),
                    int(rows[name]["hindsight_latest_ns"])) for name in sound]
         time, earliest, latest = bounds.pop(min(range(40, 80), key=lambda at: bounds[at][2] - bounds[at][1]))
