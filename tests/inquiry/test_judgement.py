@@ -3,6 +3,9 @@
 from case import BLAST, HERE, Case, rows_of
 from mine import BUILD, ask, run, text
 
+FALL_NS = 1_800_000_230 * 10**9
+CHECKED_AND_TRAILED_NS = 25_600 * 10**6  # A clock is checked within 5.5 s, and neighbours write a trail every 20 s.
+
 
 class Judgement(Case):
     def test_every_claim_of_the_timeline_is_true_and_only_the_faulty_device_has_cautions(self) -> None:
@@ -12,6 +15,7 @@ class Judgement(Case):
         last_stamps = [row for row in rows if row["caution"].startswith("unwitnessed: its device may have stopped")]
         for truth in (self.truth[row["id"]] for row in last_stamps):
             self.assertFalse((self.disks / truth["device"]).exists(), "only a buried device's are unchecked")
+            self.assertGreater(int(truth["true_ns"]), FALL_NS - CHECKED_AND_TRAILED_NS)
             self.assertLess(max(int(each["true_ns"]) for each in self.truth.values()
                                 if each["device"] == truth["device"]) - int(truth["true_ns"]), 5.6e9)
         self.assertEqual({row["device"] for row in rows if row["caution"] and row not in last_stamps}, {broken})
