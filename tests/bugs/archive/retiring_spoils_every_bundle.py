@@ -27,7 +27,8 @@ def case(folder: Path) -> None:
     text("seal", archive)
     text("segments", "retire", archive, confirmed(shelf), "--keep-days", 0)
 
-    time.sleep(220)  # The retired segment's last trails bear on spans up to 200 s later, give or take a trail's 20 s.
+    # A retired segment's span is kept in whole minutes, with one to spare. A stamp may be logged 160 s after its event.
+    time.sleep(60 + 60 + 160)
     [blast] = mine.stamp(1, "blast")
     uploaded(mine, "after the blast")
     text("collect", archive, kept)
