@@ -276,7 +276,10 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   if (end < scenario.duration)
     outcome.notes.push_back(fmt::format("the run was stopped at {} s", end / kSecond));
   const std::size_t crashes = note_outages(hosts, outcome);
-  return {recorder.finish(), crashes};
+  const bool mostly_unanswered = rows.unanswered_while_behind > outcome.answers.size();
+  Merged merged{recorder.finish(), crashes};
+  merged.judgement.unread = merged.judgement.unread || mostly_unanswered;
+  return merged;
 }
 
 }  // namespace meshtime::lab::processes
