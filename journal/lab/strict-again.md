@@ -1,0 +1,54 @@
+# Making the tests strict again
+
+Of twelve checks that had been eased for 0.7, five are restored, three are expected failures with a floor or cap, and four stand with a reason. A run of processes now fails on late stamps, and what was not checked is said to be so.
+
+## Problem
+
+A reader that had written none of the code compared the tests of 0.6 and 0.7. It listed twelve eased checks, caps far above what was seen, and tests that could not fail. Whoever made the changes below had eased none of them.
+
+## The twelve
+
+| check | outcome |
+| --- | --- |
+| Stamps under heavy loss (S1500) | Still open. The first slow seed used to end the run. All four are now judged, and at most 12% of their last stamps may be slow. Two sets of seeds gave 2% and 7% |
+| The time at a noisy junction (S1300) | Still open, with a floor of 30% over its four seeds, where 20% passed. It rests on the earlier measurement of about half over eight seeds |
+| Mixed versions | Restored, with 0.7 as the old version. `fleet_upgrade_from_0_7` also upgrades eight daemons one by one, and the time was away for 5 s at most. The two cases of 0.5's alarms still upgrade all at once, as 0.5 has another radio. What they check is the gateway's own store |
+| Hindsight | The sealed side is held to 2 ms again: ten runs gave 1.2 to 1.6 ms. The open side gave 90 to 100%, and under 95% on two of them. That is V2001, with a floor of 90% over three seeds |
+| Voters as founded | Restored, by `roster.reseated = false`. The rockburst then leaves no quorum on 3 seeds of 32, which is S2000. The default stays, as the manual has every mine reseated |
+| A tick that is set three times (T966) | Stands. Two histories read alike, and the cure makes every bound nine times as wide |
+| A buried device's last stamps | Stands, with a narrower window. Both tests allow the caution only within 5.6 s of that device's last stamp and 25.6 s of the fall. A count would only follow the load |
+| A vehicle's `get` says `clear` | Restored |
+| A newcomer's GO | Restored, once the old history's gateway is gone and the daemons have restarted. Running ones remember a fork for 1,280 s. `--signer` is the manual's step, and H1201 goes without it |
+| The wait after a retirement | Stands at 280 s, and is now derived: see below |
+| Other seeds for a bug that does not show | Stands. Any change to the air redraws every seed, so a seed that passes was not mended, and pinning it would guard nothing. Each try is held to the caps |
+| A relay that marks everything | Restored, on whole logs. Thirty stamps a minute each reach an archive 29 devices away within that minute |
+
+## Excuses that went
+
+- **R5** excused any `lost_record`. Its case now requires that each lost stamp had three copies, all under the fall, and was never clear, archived or erased.
+- **Load.** The measured mines set `load.within_capacity`, and the checker then excuses nothing. Their load is random, so a test of one seed had not shown that the rockburst exceeds the model's capacity on others.
+- **Markers took any figure.** `figure` now gives the known range.
+- **The hidden pauses** passed with no time at all. The time must come back, and does.
+- **`aftershocks.toml` and `busy-road.toml`** are simulated, with their first voters. The first had 5, 14, 108 and 147 late stamps on four seeds, and the second 1,221, or 1,413 when reseated. They cost about three minutes of processor.
+
+## A late host
+
+| option | outcome |
+| --- | --- |
+| Always fail on a late stamp | At twenty times the speed, a sync of 3 s is a whole minute. Busy machines would fail sound devices |
+| Excuse every breach of service once the host has lagged | It would have eased checks that pass today |
+| **Excuse by the host's own evidence** | Deadlines go unchecked if devices or frames fell a second behind, the logbook's sync took 5 s, or a logbook has a gap. A question is left out only if it got no answer while the devices were behind |
+
+My first version let a starved run exit 0 with 27 answers checked and 3,964 left out. It now exits 1 if most were left out.
+
+The witness calls a record lost only once an audit has asked a running mine for it. Otherwise it is not checked, and the exit code is still 1.
+
+## Wrong guesses
+
+I took the 280 s for slack, as a bundle was sound 200 s after the retirement, and not at 180 s. But the timeline failed at 220 s, and at 245 s. A retired span is kept in whole minutes with one to spare, and a stamp may be logged 160 s after its event.
+
+## Not done
+
+- Overload anywhere still excuses every vehicle, in scenarios that do not set `load.within_capacity`.
+- The witness's audit of a stopped mine still runs one `export` for each record.
+- Markers with `sometimes` still pass without their bug. Only some bound its size.
