@@ -7,9 +7,9 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kRoundsBetweenMarks = 16;
-constexpr double kMostPpb = 400 * kPpm;
+constexpr std::int64_t kMostPpb = 400 * kPpm;
 constexpr double kBearablePpb = 60 * kPpm;  // Listening allows for that much anyway.
-constexpr double kMostSkewPpb = 1'200 * kPpm;
+constexpr std::int64_t kMostSkewPpb = 1'200 * kPpm;
 
 }  // namespace
 
@@ -29,8 +29,19 @@ void Rhythm::note_skew(const Sighting& sighting, const Trend& own, const Pace& p
       centred(sighting.round - Trend{from.at.ns, from.round, own.ppb}.at(sighting.at.ns), pace.period);
   const double before =
       std::exchange(skew_ppb_, 1e9 * static_cast<double>(gained) / static_cast<double>(span));
-  skewed_ = std::abs(skew_ppb_) < kMostSkewPpb && std::abs(skew_ppb_) > kBearablePpb &&
-            std::abs(before) > kBearablePpb && std::abs(skew_ppb_ - before) < kBearablePpb;
+  skewed_ = std::abs(skew_ppb_) < static_cast<double>(wild() ? kWildPpb : kMostSkewPpb) &&
+            std::abs(skew_ppb_) > kBearablePpb && std::abs(before) > kBearablePpb &&
+            std::abs(skew_ppb_ - before) < kBearablePpb;
+}
+
+void Rhythm::note_wildness(const Sighting& sighting, Nanos tolerance, const Pace& pace,
+                           const Hopping& hopping) {
+  const Nanos span = sighting.at - marks_[0].at;
+  const Nanos beyond =
+      std::abs(centred(sighting.uptime - marks_[0].uptime - span, hopping.cycle())) - drift(span, kMostPpb);
+  const bool exact = sighting.exact && marks_[0].exact;
+  if (beyond > (exact ? tolerance : 2 * pace.lateness + pace.slot)) wild_ = true;
+  if (beyond <= 0 && span > (exact ? 1 : kRoundsBetweenMarks / 2) * pace.period) wild_ = false;
 }
 
 void Rhythm::observe(const Sighting& sighting, const Trend& own, const Pace& pace, const Hopping& hopping) {
@@ -39,7 +50,9 @@ void Rhythm::observe(const Sighting& sighting, const Trend& own, const Pace& pac
     return centred(Trend{other.at.ns, other.uptime, uptime_ppb_}.at(one.at.ns) - one.uptime, hopping.cycle());
   };
   const Nanos tolerance = sighting.exact && exact() ? pace.slot / 4 : 2 * pace.lateness + pace.slot;
-  const bool restarted = !known_ || std::abs(waited_more(sighting, best_)) > tolerance;
+  const bool restarted = !known_ || std::abs(waited_more(sighting, best_)) >
+                                        tolerance + drift(sighting.at - best_.at, wild_ ? kWildPpb : 0);
+  if (known_) note_wildness(sighting, tolerance, pace, hopping);
   if (restarted || sighting.exact) seen_.fill(sighting);
   std::shift_right(seen_.begin(), seen_.end(), 1);
   seen_[0] = sighting;
@@ -55,8 +68,8 @@ void Rhythm::observe(const Sighting& sighting, const Trend& own, const Pace& pac
   const Nanos span = best_.at - marks_[0].at;
   if (span > (sighting.exact ? 1 : kRoundsBetweenMarks / 2) * pace.period) {
     const Nanos gained = centred(best_.uptime - marks_[0].uptime - span, hopping.cycle());
-    uptime_ppb_ =
-        std::clamp(1e9 * static_cast<double>(gained) / static_cast<double>(span), -kMostPpb, kMostPpb);
+    const auto most = static_cast<double>(wild() && sighting.exact ? kWildPpb : kMostPpb);
+    uptime_ppb_ = std::clamp(1e9 * static_cast<double>(gained) / static_cast<double>(span), -most, most);
   }
   known_ = true;
 }

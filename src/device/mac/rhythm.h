@@ -8,6 +8,10 @@
 
 namespace meshtime {
 
+/// A clock that has broken its rating must be heard to be flagged, so it is followed and sought up to this
+/// rate.
+inline constexpr std::int64_t kWildPpb = 5'000 * kPpm;
+
 /// The first x from `from` on at which the clock is `phase` past a multiple of `step`.
 Nanos next_phase(const Trend& clock, Nanos phase, Nanos step, Nanos from);
 
@@ -29,6 +33,10 @@ class Rhythm {
   [[nodiscard]] std::int64_t slot() const { return seen_[0].slot; }
   [[nodiscard]] Uptime observed() const { return seen_[0].at; }
   [[nodiscard]] bool exact() const { return seen_[0].exact; }
+  /// Its uptime has leapt, or run as no sound crystal does, and has not been seen to run soundly since.
+  [[nodiscard]] bool wild() const { return wild_; }
+  /// This device's own clock may be the wild one.
+  void suspect() { wild_ = true; }
   /// Its clock for rounds, which is taken to run at the rate of this device's unless it has shown another.
   [[nodiscard]] Trend rounds(const Trend& own) const {
     return {best_.at.ns, best_.round, own.ppb + (skewed_ ? skew_ppb_ : 0)};
@@ -44,6 +52,7 @@ class Rhythm {
 
  private:
   void note_skew(const Sighting& sighting, const Trend& own, const Pace& pace);
+  void note_wildness(const Sighting& sighting, Nanos tolerance, const Pace& pace, const Hopping& hopping);
 
   std::array<Sighting, 3> seen_{};   ///< The latest first.
   Sighting best_;                    ///< Of those, the one that waited least for the air.
@@ -52,6 +61,7 @@ class Rhythm {
   Sighting skew_from_;
   double skew_ppb_ = 0;  ///< By which its rounds gained on this device's, between the last two sightings.
   bool skewed_ = false;  ///< That was much, twice running.
+  bool wild_ = false;
   bool known_ = false;
 };
 

@@ -28,5 +28,28 @@ TEST(Rhythm, ANeighbourIsStillFoundWhileThisDevicesRoundsRunWild) {
   EXPECT_LT(miss_after(14, {}), kMicrosecond);
 }
 
+TEST(Rhythm, AWildUptimeIsFollowedUntilItRunsSoundlyAgain) {
+  const Pace pace(TestAir::kChannels);
+  const Hopping hopping(pace, TestAir::kChannels.ratings.channels);
+  Rhythm rhythm;
+  Sighting last{.exact = true};
+  const auto see = [&](std::int64_t rounds, std::int64_t ppb) {
+    last.at = last.at + rounds * pace.period;
+    last.uptime += rounds * pace.period + scale_down(rounds * pace.period, ppb, kSecond);
+    const Nanos miss = centred(rhythm.uptime().at(last.at.ns) - last.uptime, hopping.cycle());
+    rhythm.observe(last, {}, pace, hopping);
+    return std::abs(miss);
+  };
+  for (int turn = 0; turn < 40; ++turn) {
+    see(1 + turn % 7, 390 * kPpm);
+    ASSERT_FALSE(rhythm.wild()) << "two sound crystals can differ by that";
+  }
+  for (int turn = 0; turn < 20; ++turn) see(5, 3'000 * kPpm);
+  EXPECT_TRUE(rhythm.wild());
+  EXPECT_LT(see(5, 3'000 * kPpm), 10 * kMicrosecond);
+  for (int turn = 0; turn < 50; ++turn) see(1, 0);
+  EXPECT_FALSE(rhythm.wild());
+}
+
 }  // namespace
 }  // namespace meshtime
