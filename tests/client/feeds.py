@@ -60,9 +60,9 @@ class NtpServer(Feed):
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.bind(("127.0.0.1", 0))
         self._socket.settimeout(0.1)
-        self.address = f"127.0.0.1:{self._socket.getsockname()[1]}"
-        self.source = f"the receiver of {self.address}"
-        self.config = f'[anchor]\nntp = "{self.address}"\nerror_us = 50\nsource = "{self.source}"'
+        self.endpoint = f"127.0.0.1:{self._socket.getsockname()[1]}"
+        self.source = f"the receiver of {self.endpoint}"
+        self.config = f'[anchor]\nntp = "{self.endpoint}"\nerror_us = 50\nsource = "{self.source}"'
         super().__init__(wrong_ns)
 
     def _run(self) -> None:

@@ -110,7 +110,7 @@ class Site(Mine):
         return found
 
     def feed(self, number: int, server: NtpServer) -> None:
-        self.settings[number]["anchor"] = {"ntp": server.address, "error_us": 50, "source": server.source}
+        self.settings[number]["anchor"] = {"ntp": server.endpoint, "error_us": 50, "source": server.source}
 
     def await_anchor(self) -> None:
         self.settle()
