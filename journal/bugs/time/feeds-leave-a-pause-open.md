@@ -10,4 +10,4 @@ Fixed: feeds are held against the time that stood still, and not against bounds 
 
 **Cost.** One more probation, of 10 to 20 s.
 
-**Test.** `LeapWatch.FeedsThatReturn*`.
+**Test.** `LeapWatch.FeedsThatReturn*`, `time/returning_feeds_leave_a_paused_mine_seconds_wide.py` and `time/pause_between_two_starts_stalls_an_anchored_mine.py`.

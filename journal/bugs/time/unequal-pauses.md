@@ -7,8 +7,8 @@ Both are fixed. The first was found by a tester that had not written the code (a
 | After a pause of 10 s beside rated chips, no time for 710 s | Links showed the differences first. Each device dropped its saved instants, and wrote that before its chip was read | That write waits 4 s, and for as long as a leap is being ruled on. A chip that shows a pause within 30 s brings the instants back, widened |
 | A stamp that was 10 s out had no caution | Every device blamed its own counter, so nobody was flagged, and only a pause that chips or feeds showed went into the journal | A host that can be paused journals any fault of its counter |
 
-The rig's equal pauses had hidden both. We expected the second of the cases with no chips to fail as before, and it passed: links show such a pause, and the mine then has no time. So V434's case keeps its pauses equal.
+The rig's equal pauses had hidden both. With no chips or feeds, links show such a pause, and the mine then has no time. So the cases in which only chips or feeds may show a pause keep theirs equal.
 
 **Cost.** For 4 s after a fault of its counter, a host with a rated chip still has on its disk the instants from before.
 
-**Test.** `LeapWatch.PausesThatLinksShow*`, `time/uneven_pause_loses_the_time_beside_rated_chips.py` and `time/stamps_just_after_a_pause_pass.py`.
+**Test.** `LeapWatch.PausesThatLinksShow*`, `time/uneven_pause_loses_the_time_beside_rated_chips.py` and `time/stamps_just_after_an_uneven_pause_pass.py`.

@@ -150,7 +150,10 @@ class Guests(Site):
     @contextlib.contextmanager
     def frozen(self, numbers: Collection[int], clocks_too: bool = True, apart_s: float = 0.002,
                dates_put_right: bool = False) -> Iterator[None]:
-        """Once for each guest. A hypervisor stops one after another, so no two pauses are equal."""
+        """Once for each guest. A hypervisor stops one after another, so no two pauses are equal.
+
+        Links show that. With `apart_s=0` only chips or feeds can show a pause of all.
+        """
         with contextlib.ExitStack() as stack:
             began = {}
             for number in numbers:

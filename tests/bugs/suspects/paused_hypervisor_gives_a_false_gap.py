@@ -1,5 +1,5 @@
 """All devices of a mine with no feed are guests of one hypervisor, which pauses them for 10 s. `guest.c` is the model.
-With no chips the pauses are just equal, as links would show any difference.
+The pauses are just equal, as links would show any difference.
 
 Right: `compare` gives no gap across the pause that misses the true one. With CHIP=1 the roster rates calendars as
 `battery`, and each guest's chip runs on, as the hypervisor's would. With CONTROL=1 all the clocks run on.
@@ -25,7 +25,7 @@ def case(folder: Path) -> None:
     mine.settle()
     time.sleep(45)
     shot = mine.timed_stamp(3, "shot")
-    with mine.frozen(range(SIZE), clocks_too=not CONTROL, apart_s=0.002 * CHIP):
+    with mine.frozen(range(SIZE), clocks_too=not CONTROL, apart_s=0):
         time.sleep(10)
     time.sleep(15)
     fall = mine.timed_stamp(4, "fall")

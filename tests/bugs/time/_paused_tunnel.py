@@ -22,7 +22,7 @@ def anchored(folder: Path, size: int, reach: int, anchors: int) -> Iterator[Gues
 
 def pause(mine: Guests, numbers: Collection[int], seconds: float) -> None:
     """With CONTROL=1 their clocks run on."""
-    with mine.frozen(numbers, clocks_too=not CONTROL):
+    with mine.frozen(numbers, clocks_too=not CONTROL, apart_s=0):
         time.sleep(seconds)
 
 

@@ -19,7 +19,7 @@ def case(folder: Path) -> None:
         mine.feed(1, two)
         mine.await_anchor()
         time.sleep(35)
-        with mine.frozen(range(SIZE), clocks_too=True):
+        with mine.frozen(range(SIZE), apart_s=0):
             time.sleep(10)
 
         def is_right(anchored: bool) -> bool:

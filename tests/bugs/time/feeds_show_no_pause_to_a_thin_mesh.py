@@ -20,7 +20,7 @@ def case(folder: Path) -> None:
             mine.feed(number, servers.enter_context(NtpServer()))
         mine.await_anchor()
         time.sleep(45)
-        with mine.frozen(range(5)):
+        with mine.frozen(range(5), apart_s=0):
             time.sleep(10)
         time.sleep(15)
         stamp = mine.timed_stamp(4, "after")

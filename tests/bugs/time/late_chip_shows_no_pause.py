@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     time.sleep(60)
     print("warnings:", mine.json(1, "status")["warnings"])
     before, began = mine.json(1, "now"), time.monotonic_ns()
-    with mine.frozen(range(5)):
+    with mine.frozen(range(5), apart_s=0):
         time.sleep(10)
     time.sleep(90)
     least, after = time.monotonic_ns() - began, mine.json(1, "now")

@@ -22,7 +22,7 @@ def case(folder: Path) -> None:
     mine.settle()
     time.sleep(20)
     before, began = mine.json(1, "now"), time.monotonic_ns()
-    with mine.frozen(range(5)):
+    with mine.frozen(range(5), apart_s=0):
         skipped = 0 if os.environ.get("REAL") else PAUSE_S - 1
         time.sleep(PAUSE_S - skipped)
     time.sleep(70)

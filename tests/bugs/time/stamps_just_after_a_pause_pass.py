@@ -16,7 +16,7 @@ from rig.hosts import CONTROL, Guests, command, misses_by, timeline
 SIZE, SENSOR = 5, 4
 
 
-def case(folder: Path) -> None:
+def case(folder: Path, apart_s: float = 0) -> None:
     mine = Guests(folder, SIZE, reach=SIZE - 1, anchors=[0, 1])
     with NtpServer() as first, NtpServer() as second:
         for number, server in enumerate((first, second)):
@@ -24,7 +24,7 @@ def case(folder: Path) -> None:
             mine.settings[number]["anchor"]["poll_s"] = 8
         mine.await_anchor()
         time.sleep(25)
-        with mine.frozen(range(SIZE), clocks_too=not CONTROL):
+        with mine.frozen(range(SIZE), clocks_too=not CONTROL, apart_s=apart_s):
             time.sleep(10)
         woken = mine.timed_stamp(SENSOR, "woken")
         until(lambda: CONTROL or not mine.json(SENSOR, "now")["time_ns"], "the feeds to show the pause")
