@@ -48,6 +48,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A storm dated a new era too late](lab/a-storm-dates-an-era-late.md)
 - [A storm took a clock's rate across a restart](lab/a-storm-takes-a-rate-across-a-restart.md)
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
+- [The planner misread ordinary drawings, and exited 0](lab/planner-misreads-drawings.md)
 - [U43: An emulated gateway did not show its earlier alarms again](lab/an-emulated-gateway-forgot-its-alarms.md)
 - [X1: mines with channels did not have to mend](lab/x1-mines-with-channels-need-not-mend.md)
 - [X2: the checker accepted a mine that never has a time](lab/x2-checker-accepts-a-mine-with-no-time.md)
@@ -154,6 +155,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A mirror began an archive for another authority](operating/mirror-began-an-archive-for-another-authority.md)
 - [A misspelt zone or an old list left a dead device out of a GO](operating/a-slip-in-a-zone-gave-a-go.md)
 - [A new number parts two gateways, or strands a device](operating/merge-parts-two-gateways.md)
+- [A new spare made a fork that nobody could merge](operating/a-new-spare-made-a-fork-for-good.md)
 - [A page that was opened with no daemon gave zeros](operating/a-page-with-no-daemon-gave-zeros.md)
 - [A parked device hid all its troubles](operating/parking-hid-troubles.md)
 - [A power cut undoes `join`, or jams `roster init`](operating/cuts-in-join-and-init.md)
@@ -181,6 +183,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [An alarm of two days ago rang as new](operating/an-alarm-of-days-ago-rang.md)
 - [An alarm stopped at two gateways behind one cut](operating/an-alarm-stopped-behind-a-cut-cable.md)
 - [An alarm was shown at the wrong device and place](operating/alarm-at-the-wrong-place.md)
+- [An era that `install` had refused began anyway](operating/a-refused-era-began-anyway.md)
 - [An old list parked a controller, and took it out of its GO](operating/an-old-list-parked-a-controller.md)
 - [An old pick cost its batch the dense trails, and an old survey raised no alert](operating/an-old-pick-and-an-old-survey.md)
 - [An upgrade rang old alarms](operating/an-upgrade-rang-old-alarms.md)
@@ -265,7 +268,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [With no open port, no alarm could alert](operating/the-metrics-file-had-no-alarms.md)
 - [`--check` passed a missing collector key](operating/check-passed-a-missing-collector-key.md)
 - [`collect` passed over a folder that it could not list](operating/unlisted-folder-passed-over.md)
+- [`reseat` and `new-era` seated devices that could not vote](operating/seats-went-beyond-a-gap.md)
 - [`reseat` during a fork takes the mine's time](operating/reseat-on-a-fork.md)
+- [`revoke NAME` took the device in service, though a retired one had that name](operating/revoke-took-a-namesake.md)
 - [`roster admit` gave up when its gateway restarted](operating/admit-gave-up-at-a-restart.md)
 - [`segments mend` ended before the file was closed](operating/mend-ended-before-the-closing.md)
 
@@ -298,6 +303,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A mirror on its own host took records into a hidden archive](records/mirror-gave-to-its-hidden-archive.md)
 - [A mirror took back all that it had retired](records/mirror-took-back-what-was-retired.md)
 - [A moving vehicle made only 256 lost copies again, ever more seldom](records/vehicle-makes-lost-copies-slowly.md)
+- [A new device in an old mine marked its stamps as possible retries](records/a-new-device-marked-its-stamps-as-retries.md)
 - [A parked vehicle forgot a holder that was only cut off](records/vehicle-forgot-a-holder-that-was-only-cut-off.md)
 - [A paused holder erased the last copy](records/paused-holder-erases-the-last-copy.md)
 - [A record and a receipt were served from a commit that was not saved](records/unsaved-commit-is-served.md)
@@ -352,6 +358,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [O191: Liars spoiled an alarm's call for a gateway](records/o191-liars-spoil-a-call.md)
 - [O192: Records turned slowly to a far gateway](records/o192-slow-turn-to-a-far-gateway.md)
 - [O801: A mended holder was still called full](records/o801-mended-holder-is-called-full.md)
+- [O1959: Restarts just after a heal hold up alarms](records/o1959-restarts-hold-up-alarms.md)
 - [Old adverts led alarms to gateways that were off](records/old-adverts-stop-alarms.md)
 - [On a vehicle, `--wait-delivered` failed in a calm mine](records/a-vehicle-denied-a-delivery.md)
 - [One alarm flooded the way to a lost gateway](records/alarm-floods-a-lost-gateway.md)
@@ -724,6 +731,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A span just before a visit was called complete](verdicts/span-before-a-visit-has-no-open-tail.md)
 - [A stalled disk had a keyed stamp called backdated](verdicts/stalled-disk-backdates-a-keyed-stamp.md)
 - [A timeline beside a `collect` named no missing gateway](verdicts/sources-after-the-logs.md)
+- [After retiring, a bundle called covered stamps a thief's](verdicts/retiring-put-covered-stamps-in-doubt.md)
 - [An altered bundle passed `audit`](verdicts/altered-bundle-passes-as-an-archive.md)
 - [An archive's loss made its whole backup incomplete](verdicts/mending-spoilt-a-whole-backup.md)
 - [An honest bundle of 0.5 was refused for a mark in a name](verdicts/old-bundle-with-a-pasted-name.md)
@@ -876,6 +884,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`export` wrote over another stamp's record](verdicts/export-writes-over-another-record.md)
 - [`find` was silent about what was missing](verdicts/find-is-silent-about-retired-stamps.md)
 - [`revoke --all` passed over retired records in silence](verdicts/cover-passes-over-retired-records.md)
+- [`revoke` did not list what an earlier archive holds](verdicts/revoke-hid-an-earlier-archive.md)
 - [`shots` proved half a span](verdicts/shots-proved-half-a-span.md)
 - [`timeline --json` never said what was missing](verdicts/json-timeline-hides-what-is-missing.md)
 - [`verify` and `compare` were silent about an archive's damage](verdicts/damage-hid-an-accusation.md)
