@@ -32,6 +32,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seating, era, voters, quorum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sighting, true_ns, device, tunnel, metres)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Loss, id, in_range, holders, erasers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Exposure, true_ns, device, oldest_ns, said_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Claim, true_ns, device, id, copies, clear, disks, was_clear)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Worry, true_ns, device, said_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BrokenForecast, made_ns, true_ns, device, of_group, forecast_ns,
                                    half_width_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PowerRow, device, listening_ma, sending_ma, cryptography_ma, calls_ma,
@@ -43,7 +45,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateChange, true_ns, device, against_counter_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateExtremes, count, furthest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outcome, setup, losses, exposures, broken_forecasts, seatings,
                                                 vehicles, events, radio, rates, processes, power, notes,
-                                                extra)
+                                                extra, claims, worries)
 
 constexpr int kManifestVersion = 1;
 

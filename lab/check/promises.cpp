@@ -8,6 +8,7 @@ Violations check_promises(const Index& index) {
   check_forecasts(index, found);
   check_clocks(index, found);
   check_records(index, found);
+  check_claims(index, found);
   check_flags(index, found);
   check_service(index, found);
   check_losses(index, found);

@@ -18,6 +18,8 @@ void check_records(const Index& index, Violations& found);
 std::uint64_t check_deadlines(const Index& index, Violations& found);
 /// Part of it only in the simulator, as a late host's reports are old. Reports always count it.
 void check_exposure_is_said(const Index& index, Violations& found);
+/// Promise 4, in an audit: what `get` says is true, and a calm mine reports no exposure without a cause.
+void check_claims(const Index& index, Violations& found);
 /// Promise 6's flags.
 void check_flags(const Index& index, Violations& found);
 /// Promise 6: beside faulty devices the others stay synchronized and tight, but for a hand-over.

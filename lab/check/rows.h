@@ -72,6 +72,24 @@ struct Exposure {
   Nanos said_ns = 0;    ///< and the age that the device gave.
 };
 
+/// What `get` said of a stamp, beside the best that was true while it was being answered.
+struct Claim {
+  Nanos true_ns = 0;
+  Device device = 0;
+  std::string id;
+  std::uint32_t copies = 0;
+  bool clear = false;
+  std::uint32_t disks = 0;
+  bool was_clear = false;
+};
+
+/// A device said that a stamp was long exposed, though all in the mine had been safe for a minute.
+struct Worry {
+  Nanos true_ns = 0;
+  Device device = 0;
+  Nanos said_ns = 0;
+};
+
 /// How long a neighbour must have been there for a device to be expected to know of it.
 inline constexpr Nanos kKnownFor = 10 * kSecond;
 
@@ -242,6 +260,8 @@ struct Outcome {
   std::deque<AnswerRow> outlooks;
   std::vector<Loss> losses;
   std::vector<Exposure> exposures;
+  std::vector<Claim> claims;  ///< These two come only from an audit.
+  std::vector<Worry> worries;
   std::vector<BrokenForecast> broken_forecasts;
   std::vector<Seating> seatings;
   std::vector<Sighting> vehicles;  ///< By time.

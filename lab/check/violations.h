@@ -37,7 +37,10 @@ inline constexpr Breach kStuck{4, "stuck",
                                "such a stamp was still not beyond it after two calm minutes more"};
 inline constexpr Breach kExposureUnsaid{4, "exposure_unsaid",
                                         "a device did not say that a stamp was exposed"};
-inline constexpr Breach kFalseCount{4, "false_count", "a stamp was issued with more copies than there were"};
+inline constexpr Breach kFalseCount{4, "false_count", "a stamp was given more copies than there were"};
+inline constexpr Breach kFalseClear{4, "false_clear", "a stamp was called clear that one fall could take"};
+inline constexpr Breach kNeedlessExposure{4, "needless_exposure",
+                                          "a calm mine reported exposure, though every stamp was safe"};
 inline constexpr Breach kIdTwice{4, "id_twice", "two stamps have one id"};
 inline constexpr Breach kMalformed{5, "malformed", "an answer's or stamp's fields contradict each other"};
 inline constexpr Breach kOutlook{5, "outlook", "an answer from an old shared page was wrong"};

@@ -23,11 +23,25 @@ struct Journey {
   std::optional<Nanos> gone_ns;         ///< Since when no disk has had it.
 };
 
+/// A device asks nobody for a report, so it may count a lost copy for this long. A vehicle hears of a loss from
+/// its holders, or by their silence.
+constexpr Nanos kLossIsKnownIn = 200 * kSecond;
+constexpr Nanos kLossReachesAVehicleIn = 600 * kSecond + kLossIsKnownIn;
+
+/// Where an entry was during a span.
+struct Whereabouts {
+  std::uint32_t most_disks = 0;
+  bool was_ever_clear = false;
+  bool was_always_at_its_issuer = true;
+  /// In two archives, or on fixed disks a fall apart: what a device can know to be clear.
+  bool was_always_safe = true;
+};
+
 /// Plays one entry's steps through, with the disks that the run's events destroyed.
 class Follower {
  public:
   Follower(const Mine& mine, Nanos end, std::span<const check::Event> events)
-      : gauge_(mine), end_(end), disk_losses_(mine.scenario().devices()) {
+      : scenario_(mine.scenario()), gauge_(mine), end_(end), disk_losses_(mine.scenario().devices()) {
     for (const check::Event& event : events) {
       if (!check::loses_disks(event)) continue;
       for (const DeviceNumber device : event.devices) disk_losses_[device].push_back(&event);
@@ -58,6 +72,29 @@ class Follower {
     return journey;
   }
 
+  Whereabouts during(const std::vector<Step>& seen, DeviceNumber issuer, Nanos from, Nanos to) {
+    Whereabouts found;
+    std::vector<DeviceNumber> holders;
+    std::set<std::uint32_t> archives;
+    const auto look = [&](Nanos at, Nanos until) {
+      found.most_disks = std::max(found.most_disks, static_cast<std::uint32_t>(holders.size()));
+      found.was_ever_clear = found.was_ever_clear || !archives.empty() || gauge_.first_beyond(holders, at, until + 1);
+      found.was_always_at_its_issuer = found.was_always_at_its_issuer && std::ranges::count(holders, issuer) > 0;
+      std::vector<DeviceNumber> fixed = holders;
+      std::erase_if(fixed, [&](DeviceNumber one) { return scenario_.is_vehicle(one); });
+      found.was_always_safe = found.was_always_safe && (archives.size() > 1 || gauge_.beyond(fixed, at));
+    };
+    for (const auto [at, kind, who] : with_lost_disks(seen)) {
+      if (at > to) break;
+      if (at > from) look(std::exchange(from, at), at);
+      if (kind == Kind::saved || kind == Kind::erased) std::erase(holders, who);
+      if (kind == Kind::saved) holders.push_back(who);
+      if (kind == Kind::archived) archives.insert(who);
+    }
+    look(from, to);
+    return found;
+  }
+
  private:
   /// In order of time.
   [[nodiscard]] std::vector<Step> with_lost_disks(const std::vector<Step>& seen) const {
@@ -75,6 +112,7 @@ class Follower {
     return steps;
   }
 
+  const Scenario& scenario_;
   FallGauge gauge_;
   Nanos end_;
   std::vector<std::vector<const check::Event*>> disk_losses_;
@@ -113,9 +151,9 @@ void Journeys::add_report(DeviceNumber device, Nanos at, Nanos exposed_for) {
   reports_[device][(kStart + at).ns] = exposed_for;
 }
 
-const std::vector<Step>& Journeys::steps_of(const check::StampRow& stamp) const {
+const std::vector<Step>& Journeys::steps_of(const std::string& stamp_id) const {
   static const std::vector<Step> kNone;
-  const std::optional<StampId> id = parse_stamp_id(stamp.id);
+  const std::optional<StampId> id = parse_stamp_id(stamp_id);
   const auto steps = id ? steps_.find({id->log, id->seq}) : steps_.end();
   return steps == steps_.end() ? kNone : steps->second;
 }
@@ -131,7 +169,7 @@ void Journeys::describe(const Mine& mine, check::Outcome& outcome) const {
     if (!stamp.issued_ns) continue;
     const Nanos issued_ns = *stamp.issued_ns;
     const DeviceNumber issuer = stamp.seen.device;
-    const std::vector<Step>& steps = steps_of(stamp);
+    const std::vector<Step>& steps = steps_of(stamp.id);
     const auto [known, fresh] = followed.try_emplace(&steps);
     if (fresh) known->second = follower.follow(steps, issuer);
     const Journey& journey = known->second;
@@ -158,11 +196,47 @@ void Journeys::describe(const Mine& mine, check::Outcome& outcome) const {
     }
   }
   for (const auto& [when, exposure] : exposures) outcome.exposures.push_back(exposure);
+  if (mine.scenario().audit_every > 0) audit(mine, outcome);
+}
+
+void Journeys::audit(const Mine& mine, check::Outcome& outcome) const {
+  Follower follower(mine, outcome.setup.duration_ns, outcome.events);
+  for (const auto& [device, asked, answered, id, copies, clear] : told_) {
+    const Whereabouts truth = follower.during(steps_of(id), device, asked, answered);
+    outcome.claims.push_back({(kStart + answered).ns, device, id, static_cast<std::uint32_t>(copies), clear,
+                              truth.most_disks, truth.was_ever_clear});
+  }
+  const auto before = [&](const check::StampRow& stamp, Nanos true_ns, Nanos span) {
+    const Nanos at = true_ns - kStart.ns;
+    return follower.during(steps_of(stamp.id), stamp.seen.device, at - span, at);
+  };
+  std::map<Nanos, bool> has_a_cause;
+  for (const auto& [device, reports] : reports_) {
+    const Nanos grace = mine.scenario().is_vehicle(device) ? kLossReachesAVehicleIn : kLossIsKnownIn;
+    for (const auto& [true_ns, said_ns] : reports) {
+      const auto is_in_danger = [&, at = true_ns](const check::StampRow& stamp) {
+        return stamp.issued_ns && *stamp.issued_ns < at - check::kClearAfter &&
+               !before(stamp, at, check::kClearAfter).was_always_safe;
+      };
+      const auto has_relapsed = [&, at = true_ns, issuer = device](const check::StampRow& stamp) {
+        if (stamp.seen.device != issuer || !stamp.clear_ns || *stamp.clear_ns > at - grace) return false;
+        const Whereabouts truth = before(stamp, at, grace);
+        return !truth.was_ever_clear && truth.was_always_at_its_issuer;
+      };
+      if (said_ns > 2 * check::kClearAfter) {
+        const auto [cause, is_new] = has_a_cause.try_emplace(true_ns);
+        if (is_new) cause->second = std::ranges::any_of(outcome.stamps, is_in_danger);
+        if (!cause->second) outcome.worries.push_back({true_ns, device, said_ns});
+      } else if (const auto one = std::ranges::find_if(outcome.stamps, has_relapsed); one != outcome.stamps.end()) {
+        outcome.exposures.push_back({true_ns, device, true_ns - *one->issued_ns, said_ns});
+      }
+    }
+  }
 }
 
 std::vector<DeviceNumber> Journeys::keepers(const check::StampRow& stamp) const {
-  std::vector<DeviceNumber> devices = devices_that(Kind::saved, steps_of(stamp));
-  std::ranges::copy(devices_that(Kind::archived, steps_of(stamp)), std::back_inserter(devices));
+  std::vector<DeviceNumber> devices = devices_that(Kind::saved, steps_of(stamp.id));
+  std::ranges::copy(devices_that(Kind::archived, steps_of(stamp.id)), std::back_inserter(devices));
   return devices;
 }
 
@@ -173,7 +247,7 @@ std::vector<check::Loss> Journeys::losses(const Mine& mine, const check::Outcome
     const Nanos issued = *stamp.issued_ns - kStart.ns;
     losses.push_back(
         {stamp.id, in_range_throughout(mine, stamp.seen.device, issued - check::kKnownFor, issued),
-         devices_that(Kind::saved, steps_of(stamp)), devices_that(Kind::erased, steps_of(stamp))});
+         devices_that(Kind::saved, steps_of(stamp.id)), devices_that(Kind::erased, steps_of(stamp.id))});
     std::erase(losses.back().holders, stamp.seen.device);
   }
   return losses;

@@ -20,6 +20,7 @@ class Journeys {
 
   /// In any order of time.
   void add(const Custody& change);
+  void add(Told told) { told_.push_back(std::move(told)); }
   /// What a running device gave as the age of its oldest exposed stamp.
   void add_report(DeviceNumber device, Nanos at, Nanos exposed_for);
 
@@ -33,10 +34,13 @@ class Journeys {
   [[nodiscard]] std::vector<check::Loss> losses(const Mine& mine, const check::Outcome& outcome) const;
 
  private:
-  [[nodiscard]] const std::vector<Step>& steps_of(const check::StampRow& stamp) const;
+  [[nodiscard]] const std::vector<Step>& steps_of(const std::string& stamp_id) const;
+  /// Sets the claims and the worries, and adds the exposures of stamps that had been clear.
+  void audit(const Mine& mine, check::Outcome& outcome) const;
 
   std::map<std::pair<LogId, Seq>, std::vector<Step>> steps_;
   std::map<DeviceNumber, std::map<Nanos, Nanos>> reports_;  ///< By absolute time.
+  std::vector<Told> told_;
 };
 
 }  // namespace meshtime::lab

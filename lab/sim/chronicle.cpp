@@ -83,6 +83,7 @@ void Chronicle::collect() {
     }
     for (const Custody& change : logbook.custody) journeys_.add(change);
     logbook.custody.clear();
+    for (Told& told : std::exchange(logbook.told, {})) journeys_.add(std::move(told));
     logbook.stamps.clear();
     logbook.flags.clear();
   }

@@ -68,6 +68,7 @@ struct Logbook {
   std::vector<IssuedStamp> stamps;
   std::vector<FlagChange> flags;
   std::vector<Custody> custody;
+  std::vector<Told> told;
 };
 
 }  // namespace meshtime::lab

@@ -31,6 +31,16 @@ struct Custody {
   Nanos at = 0;
 };
 
+/// A device's answer to `get`.
+struct Told {
+  DeviceNumber device = 0;
+  Nanos asked = 0;
+  Nanos answered = 0;
+  std::string id;
+  int copies = 0;
+  bool clear = false;
+};
+
 /// What the rows that a gateway has put into the archive add to it.
 std::vector<Custody> custody_of_archived(const std::vector<Row>& rows, DeviceNumber gateway, Nanos at);
 

@@ -255,6 +255,8 @@ struct Scenario {
   bool mirrored = false;
   double stamps_per_s = 0;  ///< Of the whole mine, with the sensors'.
   double zipf = 1;
+  /// In the simulator, each device is asked this often for one of its stamps. That takes air, so 0 asks none.
+  Nanos audit_every = 0;
   std::vector<std::pair<DeviceNumber, double>> sensors;  ///< Devices with rates of their own.
   std::vector<Event> events;  ///< In order of `from`; those at one instant in the file's order.
 
