@@ -28,9 +28,9 @@ class Archive {
   /// It also stands in for one that is lost or damaged.
   explicit Archive(const std::filesystem::path& path, const RosterPtr& other = nullptr,
                    archive::Store::Options options = {});
-  /// Makes an empty archive, closed to other users, unless the path is one already. One that
-  /// `is_meant` is not doubted for where it begins. Throws if it would be in memory.
-  static void create(const std::filesystem::path& path, const Roster& roster, bool is_meant = false);
+  /// Makes an empty archive, closed to other users, unless the path is one already. Throws if it would be in
+  /// memory.
+  static void create(const std::filesystem::path& path, const Roster& roster);
   /// Who is at that path now, or would be made there.
   static archive::Keeper keeper_at(const std::filesystem::path& path);
   static bool exists(const std::filesystem::path& path);
@@ -124,10 +124,14 @@ class Archive {
   void drop_notes(DeviceId device) const;
   /// The archive's own signing key, which is made when first asked for. Not thread-safe.
   [[nodiscard]] KeyPair own_key() const;
+  /// As the constructor does `other`.
+  void use_roster(const RosterPtr& other);
+
+  /// How long a judge waits for another command that has the catalogue, before it throws archive::Busy.
+  std::optional<std::chrono::seconds> catalogue_patience;
 
  private:
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
-  void use_roster(const RosterPtr& other);
   void require_folder() const;
   void open_excerpt();
   /// Shows what `take` gives, with the sources and seals as they were just before.

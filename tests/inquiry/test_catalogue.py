@@ -54,6 +54,10 @@ class Rig(FolderTest):
         shutil.rmtree(path := self.folder / name, ignore_errors=True)
         return path
 
+    def shelf(self, name: str) -> Path:
+        text("segments", "confirm", path := self.place(name))
+        return path
+
     def said(self, *words: object, cache: str | None = "cache") -> tuple[int, str, str]:
         """With no `cache`, it reads the archive whole."""
         settings = ["MESHTIME_LARGE_ARCHIVE=0", f"XDG_CACHE_HOME={self.folder / cache}"] if cache else []
@@ -294,7 +298,7 @@ class Upkeep(Rig):
 
 class Retirement(Rig):
     def test_what_is_retired_is_named_for_its_own_time_alone_and_comes_back_whole(self) -> None:
-        archive, shelf = self.place("retiring"), self.place("shelf")
+        archive, shelf = self.place("retiring"), self.shelf("shelf")
         steps = self.steps(Random(0))
         self.add(archive, steps[0])
         for later in ("5", "10"):
@@ -345,7 +349,7 @@ class Retirement(Rig):
                     if random.random() < 0.4:
                         self.ask("seal", archive, cache=random.choice(("cache", None)))
                     if random.random() < 0.6:
-                        shelves.append(self.place(f"shelf{step}"))
+                        shelves.append(self.shelf(f"shelf{step}"))
                         self.ask("segments", "retire", archive, shelves[-1], "--keep-days", 0)
                     self.add(archive, items)
                     if shelves and random.random() < 0.3:
@@ -361,7 +365,7 @@ class Retirement(Rig):
     def test_no_edit_of_what_a_retired_segment_leaves_hides_its_stamps(self) -> None:
         archive = Path(shutil.copytree(self.whole, self.place("edited")))
         self.ask("seal", archive)
-        self.ask("segments", "retire", archive, self.place("shelf"), "--keep-days", 0)
+        self.ask("segments", "retire", archive, self.shelf("shelf"), "--keep-days", 0)
         [left], question = archive.glob("segments/*.retired"), ("timeline", archive, "--from", clock(450), "--to",
                                                                 clock(460))
         self.assertNotRegex(self.said("audit", archive, cache=None)[1], LOSS)
@@ -376,7 +380,7 @@ class Retirement(Rig):
         self.assertIn("they are in a retired segment", self.alike(*question))
 
     def test_what_is_retired_is_not_collected_again_and_is_no_new_event_if_it_is(self) -> None:
-        archive, shelf = self.place("again"), self.place("shelf")
+        archive, shelf = self.place("again"), self.shelf("shelf")
         self.ask("collect", archive, self.whole)
         events = text("events", archive)
         self.ask("segments", "retire", archive, shelf, "--keep-days", 0)
@@ -386,7 +390,7 @@ class Retirement(Rig):
         self.assertEqual(text("events", archive), events)
 
     def test_no_kill_or_full_disk_in_retiring_or_attaching_hides_anything(self) -> None:
-        archive, shelf = Path(shutil.copytree(self.whole, self.place("moving"))), self.place("moved")
+        archive, shelf = Path(shutil.copytree(self.whole, self.place("moving"))), self.shelf("moved")
         question = ("timeline", archive, "--from", clock(100), "--to", clock(110))
         whole = self.said(*question)
         for how, calls in MISHAPS:

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <fstream>
-#include <sstream>
 
 #include "archive/reserve.h"
 #include "common/base/text.h"
@@ -49,27 +48,16 @@ std::map<std::string, Moment> read_word(const fs::path& archive, Word word, std:
 
 void set_retention(const Archive& archive, const std::optional<Retention>& retention) {
   const fs::path file = archive.store().folder() / kRetentionFile;
-  try {
-    if (retention_of(archive) == retention) return;
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): then it is written again.
-  }
   if (!retention) return void(fs::remove(file));
   std::string text = fmt::format("{}\n", retention->age.count());
   for (const std::string& name : retention->relievers) text += to_hex(bytes_of(name)) + '\n';
-  archive::publish_with_reserve(file.parent_path(), file, bytes_of(text));
+  try {
+    if (archive::text_in(file) != text) publish_file(file, bytes_of(text), Publish::replace);
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the next upkeep tries again.
+  }
 }
 
-std::optional<Retention> retention_of(const Archive& archive) {
-  std::istringstream file(archive::text_in(archive.store().folder() / kRetentionFile));
-  int days = 0;
-  if (!(file >> days)) return std::nullopt;
-  Retention retention{std::chrono::days(days)};
-  for (std::string name; file >> name;)
-    retention.relievers.emplace_back(as_text(from_hex(name).value_or(Bytes())));
-  return retention;
-}
-
-void give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment) {
+bool give_word(const Archive& archive, Word word, Speaker speaker, const archive::Segment& segment) try {
   std::map<std::string, Moment> standing = read_word(archive.path(), word, {});
   standing[segment.name().text()] = speaker == Speaker::outlet ? Moment::now() : Moment{date_now()};
   std::string text;
@@ -79,14 +67,37 @@ void give_word(const Archive& archive, Word word, Speaker speaker, const archive
     // A word that is lost or garbled only lapses early, and most often this needs no room.
     overwrite_file(file_of(archive.path(), word), bytes_of(text));
   } catch (const std::runtime_error&) {
-    archive::publish_with_reserve(archive.store().folder(), file_of(archive.path(), word), bytes_of(text));
+    archive::publish_note(file_of(archive.path(), word), bytes_of(text));
   }
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 std::set<std::string> standing_word(const fs::path& archive, Word word, std::chrono::seconds longer) {
   std::set<std::string> names;
   for (const auto& [name, given] : read_word(archive, word, longer)) names.insert(name);
   return names;
+}
+
+void retire_released(const fs::path& archive, std::chrono::days age,
+                     const std::function<std::set<std::string>()>& released,
+                     const std::function<void()>& step) {
+  constexpr std::chrono::seconds kLockPatience(2);
+  const std::set<std::string> names = released();
+  if (std::ranges::none_of(names, [&](const std::string& name) {
+        return fs::exists(archive / kSegmentsFolder / (name + archive::kDataEnding));
+      }))
+    return;
+  const auto require_standing = [&](const archive::Segment& segment) {
+    if (!released().contains(segment.name().text()))
+      throw std::runtime_error("a mirror's word has lapsed meanwhile");
+  };
+  retire(Archive(archive, nullptr, {archive::OnDamage::refuse, kLockPatience}),
+         {.age = age,
+          .secure = require_standing,
+          .is_meant = [&](const archive::Segment& each) { return names.contains(each.name().text()); },
+          .step = step});
 }
 
 }  // namespace meshtime::inquiry

@@ -56,6 +56,7 @@ class Site(Mine):
                  vehicles: dict[int, int] | None = None, **rest: Any) -> None:
         os.environ["XDG_CACHE_HOME"] = str(folder / "cache")
         self.vehicles, self.reach = vehicles or {}, reach
+        self.surveyed = False
         self.fixed = [number for number in range(size) if number not in self.vehicles]
         self.adjacent = list(adjacent or zip(self.fixed, self.fixed[1:]))
         super().__init__(folder, size, reach, **rest)
@@ -72,8 +73,13 @@ class Site(Mine):
             start = start.union(*(pair for pair in self.adjacent if start & set(pair)))
         return start
 
+    def owed_a_time(self) -> list[int]:
+        """A vehicle has none without a survey."""
+        return [number for number in self.running if self.surveyed or number not in self.vehicles]
+
     def survey(self) -> None:
         """Signs and installs the true links."""
+        self.surveyed = True
         for middle in map(set, self.adjacent) if self.reach % 2 else ({number} for number in self.fixed):
             text("roster", "survey", "--mine", self.authority,
                  *(f"--together=post-{number}" for number in self.within(middle, self.reach // 2)))
@@ -104,7 +110,7 @@ class Site(Mine):
         return found
 
     def feed(self, number: int, server: NtpServer) -> None:
-        self.settings[number]["anchor"] = {"ntp": server.config.split('"')[1], "error_us": 50}
+        self.settings[number]["anchor"] = {"ntp": server.address, "error_us": 50, "source": server.source}
 
     def await_anchor(self) -> None:
         self.settle()
@@ -142,16 +148,20 @@ class Guests(Site):
         return run(*self._inside(number), COMMAND, "--device", self.devices[number], *words)
 
     @contextlib.contextmanager
-    def frozen(self, numbers: Collection[int], clocks_too: bool = True) -> Iterator[None]:
-        """Once for each guest."""
+    def frozen(self, numbers: Collection[int], clocks_too: bool = True, apart_s: float = 0.002,
+               dates_put_right: bool = False) -> Iterator[None]:
+        """Once for each guest. A hypervisor stops one after another, so no two pauses are equal."""
         with contextlib.ExitStack() as stack:
+            began = {}
             for number in numbers:
                 stack.enter_context(self.paused(number))
-            began = time.time_ns()
+                began[number] = time.time_ns()
+                time.sleep(apart_s)
             yield
-            lost = time.time_ns() - began
-            for number in numbers if clocks_too else ():
-                self.set_clocks(number, began, lost)
+            ended = time.time_ns()
+            for number, since in began.items() if clocks_too else ():
+                since = since if apart_s else max(began.values())
+                self.set_clocks(number, since, ended - since, (ended - since) * dates_put_right)
 
     def timed_stamp(self, number: int, label: str) -> Any:
         """What `stamp` says, and the true time `asked` and `answered`."""
