@@ -47,3 +47,9 @@ The median and p99 current of a tunnel of 36 sleepers on 16 channels, at 0.2 sta
 | no gateway, two vehicles | 0.723, 0.868 | 0.717, 0.891 |
 
 With one gateway, the 2% is a battery's question to each far holder every two minutes, where it asked every fifteen.
+
+On ten daemons of one busy host, a lone `get` took 5 to 8 ms, where one of 0.7 took 0.9. Five hundred in a row took 0.85 s, against 0.3. One of those issuers had a holder of 0.7, whose copies all counted.
+
+## Checking it
+
+With `load.audit_s`, the simulator asks each device for its stamps, and holds each count, each `clear` and each report against the disks: see `tests/bugs/records/audit_of_*.toml`. Asking in every scenario would have taken air, and moved every figure. The simulator has one archive, which is never restored, so `Clear.*` and `DrawnLosses` cover that.

@@ -290,6 +290,24 @@ TEST(Promise4, ADeviceSaysThatAStampIsExposedUnderAnyLoad) {
   }
 }
 
+TEST(Promise4, WhatGetSaysIsTrueOfTheDisks) {
+  Outcome run = calm_run();
+  run.claims = {{at(150), 2, "sound", 3, true, 3, true}, {at(150), 2, "modest", 1, false, 3, true}};
+  EXPECT_EQ(broken(run), Kinds());
+  run.claims[0].disks = 2;
+  EXPECT_EQ(broken(run), Kinds{"false_count"});
+  run.claims[0] = {at(150), 2, "near", 3, true, 3, false};
+  EXPECT_EQ(broken(run), Kinds{"false_clear"});
+}
+
+TEST(Promise4, ExposureWithNoCauseIsNotReportedInCalm) {
+  Outcome run = calm_run();
+  run.worries = {{at(400), 2, 130 * kSecond}};
+  EXPECT_EQ(broken(run), Kinds{"needless_exposure"});
+  run.events = {{"gateway_down", at(100), at(110), {0}}};
+  EXPECT_EQ(broken(run), Kinds());
+}
+
 TEST(Promise4, ACountOfCopiesIsTrueButForLiars) {
   Outcome run = calm_run();
   StampRow& stamp = add_stamp(run, 2, 51);

@@ -109,6 +109,20 @@ TEST(Journeys, AWayThatOpensAfterTheLastCopyIsDestroyedIsNone) {
   }
 }
 
+TEST(Journeys, AnAuditFollowsAStampThatLosesItsFarCopy) {
+  Trip trip;
+  trip.scenario.audit_every = kSecond;
+  trip.run.events = {{"kill", at(60), at(65), {30}, "empty"}};
+  trip.add(Kind::saved, 30, 30);
+  for (const int second : {50, 70}) trip.journeys.add(Told{5, second * kSecond, (second + 1) * kSecond, to_string(StampId{}), 2, true});
+  for (const int second : {250, 270}) trip.journeys.add_report(5, second * kSecond, 0);
+  trip.stamp();
+  ASSERT_EQ(trip.run.claims.size(), 2U);
+  EXPECT_TRUE(trip.run.claims[0].was_clear && trip.run.claims[0].disks == 2);
+  EXPECT_TRUE(!trip.run.claims[1].was_clear && trip.run.claims[1].disks == 1);
+  EXPECT_THAT(trip.run.exposures, testing::ElementsAre(testing::Field(&check::Exposure::true_ns, at(270))));
+}
+
 TEST(Journeys, ADevicesWordIsKeptWhileItsStampIsExposed) {
   Trip trip;
   for (const int second : {10, 50, 110}) trip.journeys.add_report(5, second * kSecond, 7);
