@@ -236,6 +236,9 @@ TEST_P(Crosscut, IsRememberedThoughOneEndDiesAndTheOtherLosesItsDisk) {
   mesh.run(kClearWithin);
   mesh.stop(far_end);
   mesh.wipe(5);
+  mesh.run(2 * kClearWithin);
+  mesh.start(0);
+  mesh.run(kSecond);
   for (int second = 0; second < 180; second += 5, mesh.run(5 * kSecond)) {
     ASSERT_NE(mesh.get(0, stamp.id).clear, true) << second;
     ASSERT_TRUE(mesh.report(0).exposed == 1 || !std::get<bool>(GetParam())) << second;

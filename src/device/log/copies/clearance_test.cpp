@@ -140,26 +140,31 @@ TEST(Exposure, OfASmallMineIsNotEndedByOneArchive) {
 }
 
 TEST(Exposure, IsInTheFirstReportToANewGateway) {
-  LogMesh mesh(26, 1, {0, 1, 2}, 3);
-  mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 8) != (b < 8); };
-  mesh.stop(2);
-  mesh.run(kClearWithin);
-  mesh.await(mesh.stamp(5));
-  mesh.run(kClearWithin);
-  ASSERT_EQ(mesh.report(5).exposed, 0U);
-  for (const DeviceId gateway : {0U, 1U}) mesh.stop(gateway);
-  mesh.run(2 * kClearWithin);
-  mesh.start(2);
-  int reports = 0;
-  for (int second = 0; second < 60; ++second, mesh.run(kSecond)) {
-    const MineReport mine = mesh.nodes[2].log->mine_report(mesh.nodes[2].now()).value();
-    for (const HeardDevice& heard : mine.devices) {
-      if (heard.device != 5) continue;
-      ++reports;
-      ASSERT_GT(heard.health.exposed_for, kClearWithin) << second;
+  for (const Nanos silence : {100 * kSecond, 110 * kSecond, 120 * kSecond, 130 * kSecond}) {
+    LogMesh mesh(26, 1, {0, 1, 2}, 3);
+    mesh.is_parted = [](DeviceId a, DeviceId b) { return (a < 8) != (b < 8); };
+    LogMesh::Node& relief = mesh.nodes[2];
+    relief.cut_off = true;
+    relief.cabled = false;
+    mesh.start(2);
+    mesh.run(kClearWithin);
+    mesh.await(mesh.stamp(5));
+    mesh.run(kClearWithin);
+    ASSERT_EQ(mesh.report(5).exposed, 0U);
+    for (const DeviceId gateway : {0U, 1U}) mesh.stop(gateway);
+    mesh.run(silence);
+    relief.cut_off = false;
+    int reports = 0;
+    for (int second = 0; second < 90; ++second, mesh.run(kSecond)) {
+      const MineReport mine = relief.log->mine_report(relief.now()).value();
+      for (const HeardDevice& heard : mine.devices) {
+        if (heard.device != 5 || heard.age > second * kSecond) continue;
+        ++reports;
+        ASSERT_GT(heard.health.exposed_for, kClearWithin) << second << " after " << silence;
+      }
     }
+    EXPECT_GT(reports, 0);
   }
-  EXPECT_GT(reports, 0);
 }
 
 TEST(Exposure, EndsOnceTwoArchivesHaveAStampOfOneReceipt) {

@@ -239,16 +239,15 @@ TEST(HandOver, AMovingVehicleCountsItsLostCopiesAndMakesThemAllAgain) {
   EXPECT_EQ(mesh.report(kTruck).short_of_copies, 0U);
 }
 
-// It leads for the second, and learns from that upload that the archive has the first.
+// It asks after the first of two, and learns that the archive has the second too.
 TEST(HandOver, AHolderThatWaitsForTheLeadMakesItsFarCopyOnTime) {
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Road road(seed, {0});
-    for (int turn = 0; turn < 60; ++turn, road.run(4 * kSecond)) {
-      if (turn % 3 == 0) road.stamp(kVehicle);
-      for (const LogMesh::Node& node : road.nodes)
-        ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 5 / 6)
-            << node.device << " of " << seed;
-    }
+  Road road(1, {0});
+  road.is_parked = true;
+  road.run(kClearWithin);
+  for (int second = 0; second < 400; ++second, road.run(kSecond)) {
+    if (second % 90 == 0 || second % 90 == 20) road.stamp(kVehicle);
+    for (const LogMesh::Node& node : road.nodes)
+      ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 3 / 4) << node.device << " at " << second;
   }
 }
 
