@@ -15,7 +15,8 @@ bool is_calm(const Index& index, Nanos at) {
   const auto has_begun = [&](const auto& spell) { return spell.from_ns <= at; };
   const auto is_recent = [&](const Event& event) {
     return has_begun(event) && event.action != "burst" &&
-           (event.to_ns ? *event.to_ns > at - kCalmAfter : event.action != "kill" || event.from_ns > at - kCalmAfter);
+           (event.to_ns ? *event.to_ns > at - kCalmAfter
+                        : event.action != "kill" || event.from_ns > at - kCalmAfter);
   };
   return at >= index.setup().start_ns + kCalmAfter && std::ranges::none_of(index.outcome().events, is_recent);
 }

@@ -23,8 +23,8 @@ struct Journey {
   std::optional<Nanos> gone_ns;         ///< Since when no disk has had it.
 };
 
-/// A device asks nobody for a report, so it may count a lost copy for this long. A vehicle hears of a loss from
-/// its holders, or by their silence.
+/// A device asks nobody for a report, so it may count a lost copy for this long. A vehicle hears of a loss
+/// from its holders, or by their silence.
 constexpr Nanos kLossIsKnownIn = 200 * kSecond;
 constexpr Nanos kLossReachesAVehicleIn = 600 * kSecond + kLossIsKnownIn;
 
@@ -78,8 +78,10 @@ class Follower {
     std::set<std::uint32_t> archives;
     const auto look = [&](Nanos at, Nanos until) {
       found.most_disks = std::max(found.most_disks, static_cast<std::uint32_t>(holders.size()));
-      found.was_ever_clear = found.was_ever_clear || !archives.empty() || gauge_.first_beyond(holders, at, until + 1);
-      found.was_always_at_its_issuer = found.was_always_at_its_issuer && std::ranges::count(holders, issuer) > 0;
+      found.was_ever_clear =
+          found.was_ever_clear || !archives.empty() || gauge_.first_beyond(holders, at, until + 1);
+      found.was_always_at_its_issuer =
+          found.was_always_at_its_issuer && std::ranges::count(holders, issuer) > 0;
       std::vector<DeviceNumber> fixed = holders;
       std::erase_if(fixed, [&](DeviceNumber one) { return scenario_.is_vehicle(one); });
       found.was_always_safe = found.was_always_safe && (archives.size() > 1 || gauge_.beyond(fixed, at));
@@ -227,7 +229,8 @@ void Journeys::audit(const Mine& mine, check::Outcome& outcome) const {
         const auto [cause, is_new] = has_a_cause.try_emplace(true_ns);
         if (is_new) cause->second = std::ranges::any_of(outcome.stamps, is_in_danger);
         if (!cause->second) outcome.worries.push_back({true_ns, device, said_ns});
-      } else if (const auto one = std::ranges::find_if(outcome.stamps, has_relapsed); one != outcome.stamps.end()) {
+      } else if (const auto one = std::ranges::find_if(outcome.stamps, has_relapsed);
+                 one != outcome.stamps.end()) {
         outcome.exposures.push_back({true_ns, device, true_ns - *one->issued_ns, said_ns});
       }
     }

@@ -114,7 +114,8 @@ TEST(Journeys, AnAuditFollowsAStampThatLosesItsFarCopy) {
   trip.scenario.audit_every = kSecond;
   trip.run.events = {{"kill", at(60), at(65), {30}, "empty"}};
   trip.add(Kind::saved, 30, 30);
-  for (const int second : {50, 70}) trip.journeys.add(Told{5, second * kSecond, (second + 1) * kSecond, to_string(StampId{}), 2, true});
+  for (const int second : {50, 70})
+    trip.journeys.add(Told{5, second * kSecond, (second + 1) * kSecond, to_string(StampId{}), 2, true});
   for (const int second : {250, 270}) trip.journeys.add_report(5, second * kSecond, 0);
   trip.stamp();
   ASSERT_EQ(trip.run.claims.size(), 2U);

@@ -201,7 +201,8 @@ void read_small_tables(Keys& top, Scenario& scenario) {
   Keys load = top.table("load");
   load.number("stamps_per_s", scenario.stamps_per_s, 0, 1e6);
   load.number("zipf", scenario.zipf, 0, 10);
-  if (double seconds = 0; load.number("audit_s", seconds, 0, 1e6)) scenario.audit_every = std::llround(seconds * 1e9);
+  if (double seconds = 0; load.number("audit_s", seconds, 0, 1e6))
+    scenario.audit_every = std::llround(seconds * 1e9);
   read_sensors(load, scenario);
   load.refuse_others("in [load]");
 }

@@ -247,7 +247,8 @@ TEST(HandOver, AHolderThatWaitsForTheLeadMakesItsFarCopyOnTime) {
   for (int second = 0; second < 400; ++second, road.run(kSecond)) {
     if (second % 90 == 0 || second % 90 == 20) road.stamp(kVehicle);
     for (const LogMesh::Node& node : road.nodes)
-      ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 3 / 4) << node.device << " at " << second;
+      ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 3 / 4)
+          << node.device << " at " << second;
   }
 }
 
