@@ -53,3 +53,11 @@ On ten daemons of one busy host, a lone `get` took 5 to 8 ms, where one of 0.7 t
 ## Checking it
 
 With `load.audit_s`, the simulator asks each device for its stamps, and holds each count, each `clear` and each report against the disks: see `tests/bugs/records/audit_of_*.toml`. Asking in every scenario would have taken air, and moved every figure. The simulator has one archive, which is never restored, so `Clear.*` and `DrawnLosses` cover that.
+
+With the fixes taken out again, the audits found 223 false `clear`s in the broken loop, and three false counts beside the liar. The audit of two heals did not show the echo, which only its unit test does.
+
+## Still open
+
+- **A far holder that turns liar** is believed about new batches until its next proof: about a minute on mains. One audit with four such liars found nine reports too low. `get` is not fooled. A proof of each batch would double the journeys.
+- **Two copies after a restart at a tunnel's end** did not recur in 48 simulated restarts among sleepers at 15% loss, half of them on empty disks. Waiting longer for the neighbours that the disk names would put a survivor's stamps in doubt, so that was not built.
+- **A mine just longer than a fall** still proves nothing. Coordinates could, but its roster has none. Dropping the margin where links are exactly regular would help only simulated mines. Neither was built.

@@ -252,6 +252,31 @@ TEST(HandOver, AHolderThatWaitsForTheLeadMakesItsFarCopyOnTime) {
   }
 }
 
+TEST(HandOver, AHolderSendsOnAnEntryThatItHasHadToFetchAgain) {
+  Road road(1, {});
+  const std::array<DeviceId, 2> holders{10, 11};
+  road.is_parted = [&](DeviceId a, DeviceId b) {
+    const auto [low, high] = std::minmax(a, b);
+    return high == kVehicle ? !net::contains(holders, low) : high - low > 4;
+  };
+  road.run(kClearWithin);
+  LogMesh::Node& lead = road.nodes[lead_among(holders, kVehicle)];
+  LogMesh::Node& second = road.nodes[holders[0] + holders[1] - lead.device];
+  second.keeps_no_copies = true;
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  road.stop(kVehicle);
+  road.run(kClearWithin / 2 - kSecond);
+  ASSERT_EQ(road.on_disk(second.device, {issued}), 0U);
+  // It finds the loss when its turn comes, and has to wait for the repair.
+  second.keeps_no_copies = false;
+  lead.stalled = true;
+  road.run(6 * kSecond);
+  lead.stalled = false;
+  road.run(2 * kClearWithin);
+  ASSERT_EQ(road.on_disk(second.device, {issued}), 1U);
+  EXPECT_FALSE(road.is_reported(issued));
+}
+
 TEST(HandOver, NobodyReportsALateStampInACalmHour) {
   for (const std::set<DeviceId>& gateways : {std::set<DeviceId>{0, kVehicle - 1}, {0}, {}}) {
     Road road(1, gateways);
