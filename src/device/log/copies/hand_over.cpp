@@ -164,6 +164,11 @@ void HandOver::on_answer(DeviceId holder, const LogId& log, const RangeSet& held
   if (const Copy* copy = state.copy_at(holder, Copy::Kind::near); copy != nullptr && !lost.empty())
     store_.note_copy(log, copy->with(copy->held - lost));
   ledger_.note_assurance(holder, log, said->spread);
+  if (replicator_.is_crowded() ||
+      (((held & state.far) - said->spread) & ledger_.assess(log).unspread).empty())
+    contact.idle_since.erase(log);
+  else
+    contact.idle_since.try_emplace(log, context_.now);
 }
 
 Uptime HandOver::ask_to_assure(DeviceId holder, const Place& place) {
@@ -208,8 +213,12 @@ RangeSet HandOver::abandoned(const LogId& log, const RangeSet& places) const {
   std::vector<Copy> answering = state.copies;
   std::erase_if(answering, [&](const Copy& copy) {
     const auto contact = contacts_.find(copy.device);
-    return contact != contacts_.end() && contact->second.wanted_since.due(context_.now - kAnswerWithin) &&
-           context_.now - contact->second.heard >= kMissedAfter;
+    if (contact == contacts_.end()) return false;
+    const Contact& its = contact->second;
+    const auto idle = its.idle_since.find(log);
+    return (idle != its.idle_since.end() && its.asked.at(log) - idle->second >= kAskEvery &&
+            its.heard >= its.asked.at(log)) ||
+           (its.wanted_since.due(context_.now - kAnswerWithin) && context_.now - its.heard >= kMissedAfter);
   });
   return old - held_twice(answering, Copy::Kind::near);
 }
@@ -257,6 +266,7 @@ bool HandOver::copy_again(const std::function<RangeSet(const LogId&)>& wanted) {
       if (places.empty()) continue;
       cursor_ = {log, places.end()};
       again_[log] = again_[log] | places;
+      for (auto& [holder, contact] : contacts_) contact.idle_since.erase(log);
       store_.doubt_copies(log, places);
     }
   }

@@ -40,6 +40,9 @@ class HandOver {
     int silences = 0;       ///< In a row, by ways that the map shows.
     std::map<LogId, Uptime> asked;
     Uptime heard;
+    /// It has answered since then, with no far copy of entries that the other holder has got out. It may have
+    /// lost its disk, and have them only as another's far copy.
+    std::map<LogId, Uptime> idle_since;
 
     void note_heard(Uptime then) {
       wanted_since.clear();
