@@ -10,13 +10,16 @@ namespace {
 
 /// Words lapse, are asked for again, and are made up for within this.
 constexpr Nanos kCalmAfter = 5 * kClearAfter;
+/// A vehicle may learn of a loss only when its holder's word has run out, this much later.
+constexpr Nanos kAssuranceLasts = 10 * kClearAfter;
 
 bool is_calm(const Index& index, Nanos at) {
+  const bool has_vehicles = std::ranges::any_of(index.setup().sites, &Site::vehicle);
+  const Nanos since = at - kCalmAfter - (has_vehicles ? kAssuranceLasts : 0);
   const auto has_begun = [&](const auto& spell) { return spell.from_ns <= at; };
   const auto is_recent = [&](const Event& event) {
     return has_begun(event) && event.action != "burst" &&
-           (event.to_ns ? *event.to_ns > at - kCalmAfter
-                        : event.action != "kill" || event.from_ns > at - kCalmAfter);
+           (event.to_ns ? *event.to_ns > since : event.action != "kill" || event.from_ns > since);
   };
   return at >= index.setup().start_ns + kCalmAfter && std::ranges::none_of(index.outcome().events, is_recent);
 }
