@@ -239,17 +239,42 @@ TEST(HandOver, AMovingVehicleCountsItsLostCopiesAndMakesThemAllAgain) {
   EXPECT_EQ(mesh.report(kTruck).short_of_copies, 0U);
 }
 
-// It leads for the second, and learns from that upload that the archive has the first.
+// It asks after the first of two, and learns that the archive has the second too.
 TEST(HandOver, AHolderThatWaitsForTheLeadMakesItsFarCopyOnTime) {
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Road road(seed, {0});
-    for (int turn = 0; turn < 60; ++turn, road.run(4 * kSecond)) {
-      if (turn % 3 == 0) road.stamp(kVehicle);
-      for (const LogMesh::Node& node : road.nodes)
-        ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 5 / 6)
-            << node.device << " of " << seed;
-    }
+  Road road(1, {0});
+  road.is_parked = true;
+  road.run(kClearWithin);
+  for (int second = 0; second < 400; ++second, road.run(kSecond)) {
+    if (second % 90 == 0 || second % 90 == 20) road.stamp(kVehicle);
+    for (const LogMesh::Node& node : road.nodes)
+      ASSERT_LE(road.report(node.device).exposed_for, kClearWithin * 3 / 4)
+          << node.device << " at " << second;
   }
+}
+
+TEST(HandOver, AHolderSendsOnAnEntryThatItHasHadToFetchAgain) {
+  Road road(1, {});
+  const std::array<DeviceId, 2> holders{10, 11};
+  road.is_parted = [&](DeviceId a, DeviceId b) {
+    const auto [low, high] = std::minmax(a, b);
+    return high == kVehicle ? !net::contains(holders, low) : high - low > 4;
+  };
+  road.run(kClearWithin);
+  LogMesh::Node& lead = road.nodes[lead_among(holders, kVehicle)];
+  LogMesh::Node& second = road.nodes[holders[0] + holders[1] - lead.device];
+  second.keeps_no_copies = true;
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  road.stop(kVehicle);
+  road.run(kClearWithin / 2 - kSecond);
+  ASSERT_EQ(road.on_disk(second.device, {issued}), 0U);
+  // It finds the loss when its turn comes, and has to wait for the repair.
+  second.keeps_no_copies = false;
+  lead.stalled = true;
+  road.run(6 * kSecond);
+  lead.stalled = false;
+  road.run(2 * kClearWithin);
+  ASSERT_EQ(road.on_disk(second.device, {issued}), 1U);
+  EXPECT_FALSE(road.is_reported(issued));
 }
 
 TEST(HandOver, NobodyReportsALateStampInACalmHour) {
