@@ -182,8 +182,7 @@ Facts custody_facts(const Archive& archive) {
   const std::vector<Provenance> sources = archive.sources();
   for (const Seal& seal : seals_of(archive)) {
     // A gateway or a mirror adds records with no new source.
-    const bool grown =
-        archive.is_a_gateways() || (seal.manifest && seal.manifest->sources != sources);
+    const bool grown = archive.is_a_gateways() || (seal.manifest && seal.manifest->sources != sources);
     facts.emplace_back("Sealed as root", describe_root(seal.folder.filename(), seal.countersignature) +
                                              (grown ? "; it does not cover what was collected later" : ""));
   }
@@ -233,6 +232,12 @@ std::vector<std::string> reservations(const Archive& archive, const EventQuery& 
         "Events that have no time, and so may belong in this span though they are not listed: {}{}.",
         // Notes may date some of those that an excerpt does not hold.
         archive.excerpt() ? "at most " : "", events.timeless));
+  }
+  if (const std::set<StampId>& retries = events.later_retries; !retries.empty()) {
+    lines.push_back(
+        fmt::format("Later stamps that may each be a retry of an event in this span, though they are not "
+                    "listed: {}, first {}.",
+                    retries.size(), to_string(*retries.begin())));
   }
   for (const DeviceId device : query.selection.during ? events.doubted : std::set<DeviceId>()) {
     lines.push_back(

@@ -57,7 +57,8 @@ class AuditReport {
     // Not before, so that an audit that fails writes only its error.
     if (json_ && !std::exchange(opened_, true)) write_(R"({"findings":[)");
     std::sort(batch_.begin(), batch_.end());
-    if (!json_) std::ranges::stable_partition(batch_, [](const Finding& each) { return is_fault(each.kind); });
+    if (!json_)
+      std::ranges::stable_partition(batch_, [](const Finding& each) { return is_fault(each.kind); });
     for (const Finding& each : std::exchange(batch_, {})) {
       if (json_ && std::exchange(begun_, true)) write_(",");
       write_(json_ ? to_json(each, roster_).dump() : finding_line(each, roster_) + '\n');

@@ -6,6 +6,7 @@
 
 #include "common/base/error.h"
 #include "common/words/words.h"
+#include "device/record/tries.h"
 #include "host/os/workers.h"
 #include "inquiry/catalogue/search.h"
 #include "inquiry/judge/lost_flags.h"
@@ -13,6 +14,9 @@
 
 namespace meshtime::inquiry {
 namespace {
+
+/// A device marks possible retries for an hour of running after it has lost entries.
+constexpr Nanos kMarkedFor = 3600 * kSecond + kDisorder;
 
 /// `words` are folded.
 bool mentions(std::string_view label, const std::string& words) {
@@ -57,6 +61,7 @@ class DeviceEvents {
           volume_.blocks(LogSpan{log, first, end}, [&](const LogSpan& block) { take(block, verdicts); });
       }
     }
+    find_later_retries();
     found_.timeless += search_.undated_beside(device_, undated_);
     // An excerpt holds only some of the stamps that have no time of their own.
     if (const std::uint64_t all =
@@ -67,6 +72,43 @@ class DeviceEvents {
   }
 
  private:
+  /// The first try of a marked stamp would be among the entries that are missing, so there is none to look
+  /// for unless some may be of the span.
+  void find_later_retries() {
+    const std::optional<Interval<MeshTime>>& during = query_.selection.during;
+    if (!during || archive_.excerpt()) return;
+    MeshTime until;
+    for (const Finding& each : found_.missing) {
+      if (each.log.stream == Stream::stamps)
+        until = std::max(until, std::min(each.when.latest, MeshTime{kMaxTime}) + kMarkedFor);
+    }
+    if (until <= during->latest) return;
+    std::optional<TryBook> tries;
+    const auto take = [&](const Entry& entry) {
+      for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
+        const Stamp& stamp = entry.stamps[index];
+        const auto when = reach_of(stamp.answer);
+        if (!when || when->earliest <= during->latest || when->earliest > until ||
+            !may_be_a_retry(entry, index) || !mentions(stamp.label, words_) ||
+            !query_.selection.has_issuer(issuer_now(entry, *archive_.roster())))
+          continue;
+        if (!tries) tries.emplace(judge_, device_);
+        const StampId id{entry.log, entry.seq, index};
+        if (const Tries* known = tries->of(id); known == nullptr || known->first == id)
+          found_.later_retries.insert(id);
+      }
+    };
+    for (auto [log, places] : all_places(volume_, device_, Stream::stamps)) {
+      if (const Catalogue* catalogue = judge_.catalogue()) {
+        places = {};
+        for (const Catalogue::Block& block :
+             catalogue->blocks(log, judge_.flags().is_astray(), {during->latest, until}))
+          places.add(block.places);
+      }
+      volume_.walk(log, places, {.on_entry = take});
+    }
+  }
+
   void take(const LogSpan& block, const Verdicts& verdicts) {
     std::vector<Entry> entries;
     std::map<Seq, std::vector<Receipt>> receipts;
@@ -186,6 +228,7 @@ Events select_events(const Judge& judge, const EventQuery& query) {
     events.timeless += share.timeless;
     events.overlooked += share.overlooked;
     events.doubted.merge(share.doubted);
+    events.later_retries.merge(share.later_retries);
   }
   if (const Cut* cut = archive.cut()) events.timeless += std::max(events.overlooked, cut->overlooked);
   std::sort(events.missing.begin(), events.missing.end());

@@ -38,6 +38,8 @@ struct Events {
   std::uint64_t timeless = 0;    ///< Stamps left out that are not `is_dated`.
   std::uint64_t overlooked = 0;  ///< Those of them in an excerpt that its manifest does not count.
   std::set<DeviceId> doubted;    ///< Selected devices with stamps in doubt, inside the span or outside it.
+  /// Possible retries from after the span, whose first tries may have been in it. An excerpt knows of none.
+  std::set<StampId> later_retries;
   bool flags_checked = false;
 };
 
