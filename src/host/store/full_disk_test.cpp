@@ -124,6 +124,27 @@ TEST_F(FullDisk, ABadPageAtTheEndOfTheFileStopsNoEraseAndIsSalvagedOnceMostRowsA
   EXPECT_EQ(apply({.puts = {row(1)}}).error, "");
 }
 
+TEST_F(FullDisk, EveryRowIsReadInOrderThoughTheRootOfTheIndexIsBad) {
+  restart();
+  DiskRequest fill;
+  for (std::uint32_t i = 0; i < 1000; ++i) fill.puts.push_back(row(i));
+  ASSERT_EQ(apply(fill).error, "");
+  KeyRange last = everything;
+  last.limit = 3;
+  last.descending = true;
+  const DiskRequest read{.reads = {everything, last}};
+  const DiskResult before = apply(read);
+  store.reset();
+  std::fstream(folder.path / kStoreFile).seekp(3 * 4096) << std::string(4096, '\xA5');
+  fill_the_rest();
+  restart();
+  const DiskResult after = apply(read);
+  ASSERT_EQ(after.error, "");
+  EXPECT_EQ(after.rows, before.rows);
+  EXPECT_FALSE(after.skipped_rows);
+  EXPECT_NE(apply({.puts = {row(1000)}}).error, "");
+}
+
 TEST_F(FullDisk, AnOldStoreIsReadAndFreedWhereItLies) {
   for (const std::string sample : {"killed-0.1", "killed-0.2", "stopped-0.2"}) {
     SCOPED_TRACE(sample);

@@ -117,13 +117,18 @@ std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
 }
 
 bool Store::read_round_damage(const DiskRequest& request, std::vector<DiskResult>& results) try {
-  if (!request.reads_round_damage || writes(request)) return false;
+  if (writes(request)) return false;
   open(false);
-  if (!database_) return false;
+  const bool scans = database_ && database_->has_lost_index();
+  if (!database_ || (!scans && !request.reads_round_damage)) {
+    database_.reset();
+    return false;
+  }
   DiskResult result{.token = request.token, .losses = losses_, .skipped_rows = true};
   std::vector<Bytes> damaged;
   for (const KeyRange& range : request.reads)
-    result.rows.push_back(database_->read_round_damage(range, damaged));
+    result.rows.push_back(scans ? database_->read_without_index(range, damaged) : database_->read_round_damage(range, damaged));
+  if (scans) result.skipped_rows = !damaged.empty();
   results.push_back(std::move(result));
   database_.reset();
   return true;
