@@ -38,4 +38,4 @@ A job with a new folder each month must confirm each. A mirror of 0.8 that is no
 
 ## Tests
 
-`tests/bugs/storage/drawn_lives_of_a_gateway.py` draws mounts, restores, lost notes, trials, full disks, revocations and kills, through an upgrade from 0.7. `drawn_faults_on_giving_up.py` draws wrong storage for all four jobs.
+`tests/bugs/storage/drawn_lives_of_a_gateway.py` draws mounts, restores, lost notes, trials, full disks, revocations and kills, through an upgrade from 0.7. `drawn_faults_on_giving_up.py` draws wrong storage for all four jobs, and `keepers_test.cpp` has each rule.

@@ -133,7 +133,8 @@ std::string Keepers::admit(const Keeper& keeper, const fs::path& giver, const st
 
 std::string Keepers::vouch_for(const Keeper& keeper) {
   if (!keeper.fault.empty()) return keeper.fault;
-  const std::vector<Keeper> known = known_in(kOnlyScope);
+  constexpr const char* kOfMirrors = "mirror";
+  const std::vector<Keeper> known = known_in(kOfMirrors);
   // One key may serve several jobs, so a keeper on another disk says nothing of this one.
   Keeper alone = keeper;
   alone.may_be_on_root = false;
@@ -142,7 +143,7 @@ std::string Keepers::vouch_for(const Keeper& keeper) {
   if (entry == known.end() && keeper.trust != Trust::confirmed ? std::ranges::any_of(known, hides_it)
                                                                : is_replaced(alone, known, entry))
     return std::string(kReplaced) + kConfirmAgain;
-  if (keeper.trust == Trust::confirmed) remember(keeper, kOnlyScope);
+  if (keeper.trust == Trust::confirmed) remember(keeper, kOfMirrors);
   return {};
 }
 
