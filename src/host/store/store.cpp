@@ -127,7 +127,8 @@ bool Store::read_round_damage(const DiskRequest& request, std::vector<DiskResult
   DiskResult result{.token = request.token, .losses = losses_, .skipped_rows = true};
   std::vector<Bytes> damaged;
   for (const KeyRange& range : request.reads)
-    result.rows.push_back(scans ? database_->read_without_index(range, damaged) : database_->read_round_damage(range, damaged));
+    result.rows.push_back(scans ? database_->read_without_index(range, damaged)
+                                : database_->read_round_damage(range, damaged));
   if (scans) result.skipped_rows = !damaged.empty();
   results.push_back(std::move(result));
   database_.reset();
