@@ -38,15 +38,17 @@ RosterNews::RosterNews(const std::filesystem::path& folder, const Device& device
 }
 
 bool RosterNews::has_caught_up() const {
-  return (had_room_ && device_.has_read_roster()) || host_now() >= heard_by_;
+  return (had_room_ && device_.has_read_roster() && host_now() >= lull_ends_) || host_now() >= heard_by_;
 }
 
 void RosterNews::gather(const RosterCourier* courier) {
+  const std::uint64_t edition = known_.edition();
   known_.hold(device_.roster());
   if (courier != nullptr) {
     known_.learn(courier->newest(device_.roster()));
     for (const RosterPtr& rival : courier->rivals()) known_.learn(rival);
   }
+  if (known_.edition() != edition && !has_caught_up()) lull_ends_ = host_now() + kLull;
   if (*saved_ != known_.edition() && (*saved_ == tried_ || host_now() >= retry_at_)) save();
 }
 

@@ -16,6 +16,8 @@ class RosterNews {
  public:
   /// A full disk may have lost an update at the last stop. Neighbours and gateways have this long to tell it.
   static constexpr Nanos kTimeToHear = 15 * kSecond;
+  /// Any start may have missed one. They answer its first announcements, so it waits for this long a lull.
+  static constexpr Nanos kLull = 4 * kSecond;
 
   RosterNews(const std::filesystem::path& folder, const Device& device, DiskThread& disk);
 
@@ -35,6 +37,7 @@ class RosterNews {
   DiskThread& disk_;
   KnownRosters known_;
   bool had_room_;
+  HostTime lull_ends_ = host_now() + kLull;
   HostTime heard_by_ = host_now() + kTimeToHear;
   /// The edition that the disk has.
   std::shared_ptr<std::atomic<std::uint64_t>> saved_ = std::make_shared<std::atomic<std::uint64_t>>();
