@@ -35,6 +35,7 @@ int run_reconcile(const Arguments& arguments) {
               .set("narrower_true", counts.narrower_true.load())
               .set("estimated", counts.estimated.load())
               .set("hindsight", counts.hindsight.load())
+              .set("in_hindsight", counts.in_hindsight.load())
               .set("withheld", counts.withheld.load())
               .set("signer", to_hex(key.public_key)));
     return kYes;
@@ -45,8 +46,8 @@ int run_reconcile(const Arguments& arguments) {
                         counts.records.load(), counts.narrower.load(), counts.dated.load()));
   print_row("True time", fmt::format("{} are narrower or newly bounded", counts.narrower_true.load()));
   if (counts.hindsight > 0)
-    print_row("Hindsight",
-              fmt::format("{} of the notes put both sides of a split on one clock", counts.hindsight.load()));
+    print_row("Hindsight", fmt::format("{} records around splits are on one clock with the other side's",
+                                       counts.in_hindsight.load()));
   if (counts.estimated > 0)
     print_row("Estimated", fmt::format("{} have a time that is not proven, as nobody watched their counters",
                                        counts.estimated.load()));
@@ -82,7 +83,9 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   if (const auto proof = judge.covers().proof(id.log, id.seq, record.hash)) {
     files.emplace_back(Destination(cover_beside(out.path())), encode_cover_proof(*proof));
   } else if (!record.disowned && is_revoked(*archive.roster(), record.entry)) {
-    warn("the archive lacks earlier entries of this record's cover, so it verifies only with --archive");
+    warn(
+        "the archive lacks earlier entries of this record's cover, so it verifies only with --archive. If "
+        "they are retired, mount their shelf");
   }
   std::vector<Receipt> receipts;
   archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {

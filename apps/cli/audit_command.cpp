@@ -57,6 +57,7 @@ class AuditReport {
     // Not before, so that an audit that fails writes only its error.
     if (json_ && !std::exchange(opened_, true)) write_(R"({"findings":[)");
     std::sort(batch_.begin(), batch_.end());
+    if (!json_) std::ranges::stable_partition(batch_, [](const Finding& each) { return is_fault(each.kind); });
     for (const Finding& each : std::exchange(batch_, {})) {
       if (json_ && std::exchange(begun_, true)) write_(",");
       write_(json_ ? to_json(each, roster_).dump() : finding_line(each, roster_) + '\n');
@@ -202,8 +203,7 @@ class AuditReport {
 Archive open_audited(const Arguments& arguments) {
   const std::filesystem::path path = arguments.text("ARCHIVE");
   if (!is_bundle(path)) return open_archive(arguments, "ARCHIVE");
-  if (const std::set<std::string> unchecked = check_bundle(path, jobs_of(arguments)); !unchecked.empty())
-    warn(printable(fmt::format("not checked, and no part of the evidence: {}", fmt::join(unchecked, ", "))));
+  for (const std::string& warning : check_bundle(path, jobs_of(arguments))) warn(printable(warning));
   Archive excerpt(path / kExcerptFile, given_roster(arguments));
   check_authority(arguments, *excerpt.roster());
   return excerpt;

@@ -67,7 +67,7 @@ std::optional<Revision> Revisions::on_try(const Arrived& again, const StampId& e
 bool Revisions::stands(const Mark& mark) const {
   if (mark.matter == Matter::doubt) return docket_.doubted().contains(mark.id);
   const auto found = docket_.last_stamps().find(mark.id);
-  return found != docket_.last_stamps().end() && found->second;
+  return found != docket_.last_stamps().end() && (found->second || told_.has(mark));
 }
 
 bool Revisions::has_passing_news(const Mark& mark) const {
@@ -92,7 +92,7 @@ bool Revisions::review(const inquiry::CoverBook& covers) {
     if (stands(mark) != told_.has(mark) || has_passing_news(mark)) changed.insert(mark);
   };
   for (const auto& [id, is_charged] : docket_.doubted()) weigh({Matter::doubt, id});
-  for (const auto& [id, is_lasting] : docket_.last_stamps()) weigh({Matter::last_stamp, id});
+  for (const auto& [id, is_gone] : docket_.last_stamps()) weigh({Matter::last_stamp, id});
   for (const auto& [mark, count] : told_.marks()) weigh(mark);
   for (const Mark& mark : in_this_run_) weigh(mark);
   suspects_.assign(changed.begin(), changed.end());
@@ -111,7 +111,8 @@ std::string_view Revisions::revise(Matter matter, const Arrived& event) {
   if (wishes_.news && (is_doubt ? stands_now : docket_.last_stamps().contains(event.id)))
     in_this_run_.insert(mark);
   bool is_changed = told_.set(mark, stands_now);
-  if (!is_doubt && stands_now && was_told_in_this_run) is_changed = false;
+  // A doubt says more than any caution.
+  if (!is_doubt && (event.verdict.in_doubt || (stands_now && was_told_in_this_run))) is_changed = false;
   if (wishes_.only_new && reviews_ == 1 && !given_[event.id.log].contains(event.id.seq)) is_changed = false;
   if (!is_changed && !is_passing) return {};
   return !is_doubt ? "caution" : stands_now ? "doubt" : is_changed ? "cleared" : "";

@@ -26,6 +26,8 @@ class Cutter {
 
   /// See `Cut::overlooked`. Known once it has chosen.
   [[nodiscard]] std::uint64_t overlooked() const { return overlooked_; }
+  /// Covered entries whose proof it lacks. Known once it has copied.
+  [[nodiscard]] std::uint64_t unproven() const { return unproven_; }
 
   /// The times of each item that `proof` needs, and the archive lacks.
   [[nodiscard]] std::vector<Interval<MeshTime>> lacked(const Row& proof) const {
@@ -56,7 +58,7 @@ class Cutter {
   /// Returns how many records it copied.
   std::uint64_t copy(const CoverBook& covers, VolumeWriter& excerpt, Readings& readings) {
     const auto prove_cover = [&](const LogSpan& span) {
-      for (const Row& row : covers.proof_rows(span)) excerpt.put(row);
+      for (const Row& row : covers.proof_rows(span, unproven_)) excerpt.put(row);
     };
     std::uint64_t records = 0;
     for (const LogSpan& span : spans_) {
@@ -190,6 +192,7 @@ class Cutter {
   std::set<Digest> held_;
   Interval<MeshTime> held_reach_ = Summary{}.reach;
   std::uint64_t overlooked_ = 0;
+  std::uint64_t unproven_ = 0;
   std::set<Digest> unseen_;
 };
 
@@ -210,12 +213,6 @@ bool owns_up_to(const Manifest& manifest, const Finding& finding) {
     return is_same_kind(manifest, each.kind, finding.kind) && (!each.stamp || each.stamp == finding.stamp) &&
            each.when.hull(finding.when) == each.when;
   });
-}
-
-/// The releases that wrote version 1 had looser rules, and so had 0.6 for last stamps, so the excerpt has it
-/// beside such a manifest.
-bool is_new_to(const Manifest& manifest, const Finding& finding) {
-  return (manifest.version == 1 || is_of_last_stamps(finding)) && !owns_up_to(manifest, finding);
 }
 
 /// What an earlier release did not look for is no lie, and readers say that such a root cannot show it.
@@ -286,7 +283,8 @@ Manifest::Share as_shown(Manifest::Share share, Rows& excerpt, DeviceId device) 
 /// As when a segment has been attached since.
 bool awaits_too_much(const Manifest& sealed, const Cut& fresh) {
   const auto awaits = [&](const std::pair<const DeviceId, Manifest::Share>& share) {
-    return std::ranges::any_of(share.second.findings, [&](const Finding& each) {
+    return std::ranges::any_of(share.second.findings, [&](Finding each) {
+      each.detail.clear();  // Earlier releases gave every gap the same reach.
       return each.kind == FindingKind::awaited && fresh.selection.may_miss(each);
     });
   };
@@ -352,7 +350,7 @@ void adopt_seal(const Archive& archive, const Stocktake& stock, Rows& excerpt,
     std::vector<Finding> added;
     std::vector<Finding> owed;
     for (const Finding& finding : bearing) {
-      const bool beside = is_new_to(*seal.manifest, finding) &&
+      const bool beside = may_lie_beside(*seal.manifest, finding) && !owns_up_to(*seal.manifest, finding) &&
                           backing_of(finding, excerpt, *archive.roster()) == Backing::evidence;
       (beside ? added : owed).push_back(finding);
     }
@@ -433,6 +431,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     std::vector<Row> proofs;
     std::vector<Row> early_proofs;
     std::vector<Interval<MeshTime>> lacked;
+    std::uint64_t unproven = 0;
     const Stocktake stock =
         take_stock(judge, threads,
                    [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
@@ -448,6 +447,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                      if (std::ranges::any_of(notes.notes(), is_a_voters)) voters.insert(device);
                      made.cut.overlooked += cutter.overlooked();
                      made.records += cutter.copy(judge.covers(), excerpt, readings);
+                     unproven += cutter.unproven();
                      proofs.push_back(cutter.proof(inventory.sealed, inventory.unsealed));
                      std::ranges::copy(cutter.lacked(proofs.back()), std::back_inserter(lacked));
                      if (inventory.early_items)
@@ -466,6 +466,12 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
       }
     }
     tell_of_retired(archive, lacked, made.missing);
+    if (unproven > 0 && !archive.snapshot()->retired().empty()) {
+      made.missing.push_back({.log = kWholeArchive,
+                              .kind = FindingKind::awaited,
+                              .detail = kCoverNeedsRetired,
+                              .when = kAllTime});
+    }
     adopt_seal(archive, stock, excerpt, bearing, made);
     const Shown shown = shown_with(selection, spans, readings, voters);
     made.is_guessable = hides_unsalted_findings(made.cut.manifest, shown);

@@ -10,11 +10,11 @@ namespace {
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kHasClear = 8, kShrunk = 16,
                    kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256,
                    kArchived = 512, kCompares = 1024, kEverywhere = 2048, kAsksMore = 4096, kDiskDead = 8192,
-                   kOwedAgain = 16384, kHasLead = 32768, kWantsProof = 65536;
+                   kOwedAgain = 16384, kHasLead = 32768, kWantsProof = 65536, kIsNew = 131072;
 // The flags of a statement, around the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
                    kHasAcquaintance = 128, kHasProof = 256, kHasRetired = 512, kRetiredConfirmed = 1024,
-                   kSaysMore = 2048, kHasSpread = 4096;
+                   kSaysMore = 2048, kHasSpread = 4096, kDiskFails = 8192, kSaysWhereLogsEnded = 16384;
 constexpr std::size_t kMaxMacs = 3;
 
 void write_short_log(Writer& out, const LogId& log) {
@@ -85,7 +85,7 @@ Bytes encode_request(const Request& request) {
   out.varint((request.clear_before > 0 ? kHasClear : 0) | (request.compared.empty() ? 0 : kCompares) |
              (request.disk_dead ? kDiskDead : 0) | (request.owed_again ? kOwedAgain : 0) |
              (request.archived ? kArchived : 0) | (request.lacking ? kLacking : 0) |
-             (request.lead ? kHasLead : 0) | (request.log ? kHasLog : 0) |
+             (request.is_new ? kIsNew : 0) | (request.lead ? kHasLead : 0) | (request.log ? kHasLog : 0) |
              (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
              (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
              (request.wants_proof ? kWantsProof : 0) | (request.still_owed.empty() ? 0 : kAsksMore) |
@@ -122,6 +122,7 @@ std::optional<Request> decode_request(ByteView bytes) {
                   .everywhere = (flags & kEverywhere) != 0,
                   .shrunk = (flags & kShrunk) != 0,
                   .lacking = (flags & kLacking) != 0,
+                  .is_new = (flags & kIsNew) != 0,
                   .disk_dead = (flags & kDiskDead) != 0,
                   .archived = (flags & kArchived) != 0,
                   .wants_proof = (flags & kWantsProof) != 0,
@@ -177,6 +178,9 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   std::vector<PublicKey> keys = context.live_keys(challenge.asker);
   keys.resize(std::min(keys.size(), kMaxMacs));
   const bool lists = statement.logs.size() != 1 || statement.logs[0].log != challenge.log;
+  Writer ends;
+  for (const Seq end : statement.erased_ends) ends.varint(end);
+  const ByteView more = ends.view().empty() ? ByteView(statement.later) : ends.view();
   Writer said;
   said.varint(statement.signer);
   const bool cut = statement.from.seq > 0 || statement.until;
@@ -186,7 +190,8 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
               (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
               (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
               (statement.known_for ? kHasAcquaintance : 0) | (statement.proof ? kHasProof : 0) |
-              (statement.later.empty() ? 0 : kSaysMore) | (statement.spread.empty() ? 0 : kHasSpread));
+              (statement.disk_fails ? kDiskFails : 0) | (ends.view().empty() ? 0 : kSaysWhereLogsEnded) |
+              (more.empty() ? 0 : kSaysMore) | (statement.spread.empty() ? 0 : kHasSpread));
   if (cut) {
     said.varint(statement.from.seq);
     said.varint(statement.until ? statement.until->seq + 1 : 0);
@@ -206,7 +211,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   }
   if (retired) statement.logs[0].retired.write(said);
   if (!statement.spread.empty()) statement.spread.write(said);
-  if (!statement.later.empty()) said.sized(statement.later);
+  if (!more.empty()) said.sized(more);
   out.raw(said.view());
   for (const PublicKey& key : keys) out.word(macs.make(key, covered(challenge, said.view())).value_or(0));
 }
@@ -216,6 +221,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   Statement statement{net::read_device(in)};
   const std::uint64_t flags = in.varint();
   statement.no_room = (flags & kNoRoom) != 0;
+  statement.disk_fails = (flags & kDiskFails) != 0;
   statement.made_room = (flags & kMadeRoom) != 0;
   statement.from.log = challenge.log;
   if ((flags & kIsCut) != 0) {
@@ -243,6 +249,13 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   }
   if ((flags & kHasSpread) != 0) statement.spread = RangeSet::read(in);
   if ((flags & kSaysMore) != 0) statement.later = copy_of(in.sized());
+  if ((flags & kSaysWhereLogsEnded) != 0) {
+    const Bytes more = std::exchange(statement.later, {});
+    Reader ends(more);
+    statement.erased_ends.resize(statement.logs.size());
+    for (Seq& end : statement.erased_ends) end = ends.varint(kMaxSeq + 1);
+    if (!ends.ok()) in.fail();
+  }
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;
   for (std::uint64_t left = flags >> kMacCountShift & kMaxMacs; left > 0; --left) {
