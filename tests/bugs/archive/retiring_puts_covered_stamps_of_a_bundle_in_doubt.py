@@ -1,6 +1,6 @@
 """Old segments are retired. A device is later mislaid, and revoked with a cover of all its records.
 
-A bundle of a recent span, of which nothing is retired, must prove its covered stamp from the shelf. With the shelf away,
+A bundle of a recent span, of which nothing is retired, must prove its covered stamp from the shelf. With that away,
 it must exit 1, and `attach` must mend that. With CONTROL=1 nothing is retired.
 """
 
