@@ -40,8 +40,11 @@ void Rhythm::note_wildness(const Sighting& sighting, Nanos tolerance, const Pace
   const Nanos beyond =
       std::abs(centred(sighting.uptime - marks_[0].uptime - span, hopping.cycle())) - drift(span, kMostPpb);
   const bool exact = sighting.exact && marks_[0].exact;
-  if (beyond > (exact ? tolerance : 2 * pace.lateness + pace.slot)) wild_ = true;
-  if (beyond <= 0 && span > (exact ? 1 : kRoundsBetweenMarks / 2) * pace.period) wild_ = false;
+  // A frame that has waited for the air can be late by any amount.
+  if (exact && beyond > tolerance) wild_ = true;
+  if (exact ? beyond <= 0 && span > pace.period
+            : span > kRoundsBetweenMarks / 2 * pace.period && !sighting.exact)
+    wild_ = false;
 }
 
 void Rhythm::observe(const Sighting& sighting, const Trend& own, const Pace& pace, const Hopping& hopping) {
