@@ -17,6 +17,7 @@ class History {
   /// Leaves no grounds from that reading on.
   void withdraw_from(Counter reading) { add({}, reading); }
   void clear();
+  [[nodiscard]] Counter renewed_at() const { return entries_.empty() ? Counter{} : entries_.back().since; }
 
   /// The grounds at that reading. They are empty before the first, and valid until the next call for
   /// another reading.

@@ -45,7 +45,7 @@ void FrontDesk::note_awake(Counter now) {
 
 void FrontDesk::keep_reading(Counter now) {
   if (!past_) return;
-  if (kept_ && std::abs(now - kept_->counter) < PastReadings::kGap &&
+  if (kept_ && kept_->boot == device_.boot() && device_.renewed_at() <= kept_->counter &&
       (kept_->time || !device_.answer(now).time))
     return;
   const auto is_dated = [](const Answer& answer) { return answer.interval || answer.group_interval; };
@@ -53,13 +53,15 @@ void FrontDesk::keep_reading(Counter now) {
     past_->forget();
   const Counter later = now + PastReadings::kServes;
   if (is_dated(kept_.emplace(device_.answer(now))))
-    past_->keep(*kept_, device_.answer(later), device_.evidence(later), platform_.chip_lead());
+    past_->keep(*kept_, device_.answer(later), device_.evidence(later), platform_.chip_lead(),
+                device_.evidence(now));
 }
 
-std::optional<std::pair<Answer, Evidence>> FrontDesk::recall(const ipc::Captured& at) const {
+std::optional<std::pair<Answer, Evidence>> FrontDesk::recall(const ipc::Captured& at,
+                                                             PastReadings::Use use) const {
   if (!past_ || at.boot == device_.boot()) return std::nullopt;
   return past_->recall(at.boot, at.counter, {device_.number(), device_.boot()}, *device_.roster(), arrived_,
-                       device_.answer(arrived_), platform_.chip_lead());
+                       device_.answer(arrived_), platform_.chip_lead(), use);
 }
 
 void FrontDesk::take(std::uint64_t client, const ipc::Request& request, Counter arrived) {
@@ -84,7 +86,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AnswersAt& request) {
       return clients_.reply(to, ipc::Refusal{"a counter reading is in the future"});
     Answer answer{.reason = Reason::before_history};
     if (boot == device_.boot() && counter.ns >= 0) answer = device_.answer(counter);
-    if (const auto recalled = recall({counter, boot})) answer = recalled->first;
+    if (const auto recalled = recall({counter, boot}, PastReadings::Use::answer)) answer = recalled->first;
     answer.counter = counter;
     answer.boot = boot;
     found.answers.push_back(answer);
@@ -108,7 +110,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
     if (!ticket) continue;
     const bool is_captured = event.at && (!event.at_call || event.at->boot == device_.boot());
     const ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
-    const auto recalled = recall(at);
+    const auto recalled = recall(at, PastReadings::Use::record);
     platform_.on_call();
     device_.stamp({.ticket = *ticket,
                    .digest = event.digest,
@@ -176,13 +178,13 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskRoster& request) {
                                              : Bytes()});
 }
 
-ipc::Report FrontDesk::report() {
+ipc::Report FrontDesk::report(bool passed_on) {
   const Roster& roster = *device_.roster();
   const Counter now = platform_.now();
   ipc::Report report = status_;
   report.roster_version = roster.version();
   report.calendars_unrated = roster.rules().calendar == CalendarKind::none;
-  report.keeper = device_.report(now);
+  report.keeper = device_.report(now, passed_on);
   neighbours_.complete(report.keeper.neighbours, roster, now);
   report.counters.clients_dropped = clients_.dropped();
   report.air = device_.air_report();

@@ -21,7 +21,8 @@ class FrontDesk {
             ipc::Report& status, DiskThread& disk, const KnownRosters& rosters);
 
   /// All that `status` shows. Logs any neighbour that has gone silent since the last call.
-  ipc::Report report();
+  /// `passed_on` as in `Device::report`.
+  ipc::Report report(bool passed_on = true);
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }
@@ -76,7 +77,8 @@ class FrontDesk {
   /// A ticket for the device, or nothing if the client has been told that there is no room.
   std::optional<std::uint64_t> admit(const Pending& pending, Counter now);
   /// For a capture from an earlier start, if that left its evidence.
-  [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(const ipc::Captured& at) const;
+  [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(const ipc::Captured& at,
+                                                                  PastReadings::Use use) const;
   void conclude(const Pending& pending, StampResult result);
 
   Device& device_;

@@ -15,8 +15,11 @@ namespace {
 constexpr std::size_t kSlots = kHistory / PastReadings::kGap;
 constexpr std::size_t kSlotBytes = 1024;
 constexpr std::string_view kSuffix = "-past";
+// The windows of the proof have this to spare.
+constexpr Nanos kPresentServes = 2 * kSecond;
 constexpr unsigned kHasTimes = 1;
 constexpr unsigned kHasChip = 2;
+constexpr unsigned kHasPresent = 4;
 
 using Moment = PastReadings::Moment;
 
@@ -27,12 +30,20 @@ Bytes encode(const Moment& moment) {
   body.zigzag(moment.clock.origin);
   body.varint(moment.era);
   body.zigzag(moment.at.ns);
-  body.varint((moment.times ? kHasTimes : 0) | (moment.chip_lead ? kHasChip : 0));
+  body.varint((moment.times ? kHasTimes : 0) | (moment.chip_lead ? kHasChip : 0) |
+              (moment.present_parts.empty() ? 0 : kHasPresent));
   if (moment.times) {
     body.zigzag(moment.times->earliest.ns);
     body.zigzag(moment.times->latest.ns);
   }
   if (moment.chip_lead) body.zigzag(*moment.chip_lead);
+  if (!moment.present_parts.empty()) body.varint(moment.present_parts.size());
+  // One that serves later too is written as its place there, from 1.
+  for (const Bytes& part : moment.present_parts) {
+    const auto same = std::ranges::find(moment.parts, part);
+    body.varint(same != moment.parts.end() ? static_cast<std::uint64_t>(same - moment.parts.begin()) + 1 : 0);
+    if (same == moment.parts.end()) body.sized(part);
+  }
   for (const Bytes& part : moment.parts) body.sized(part);
   Writer out;
   out.sized(body.view());
@@ -50,12 +61,19 @@ std::optional<Moment> decode(ByteView slot) {
                 {in.word<std::uint64_t>(), in.zigzag(kMaxTime)},
                 static_cast<std::uint32_t>(in.varint(UINT32_MAX)),
                 {in.zigzag(kMaxCounter)}};
-  const std::uint64_t flags = in.varint(kHasTimes | kHasChip);
+  const std::uint64_t flags = in.varint(kHasTimes | kHasChip | kHasPresent);
   if ((flags & kHasTimes) != 0) moment.times = {{in.zigzag(kMaxTime)}, {in.zigzag(kMaxTime)}};
   if ((flags & kHasChip) != 0) moment.chip_lead = in.zigzag(kMaxTime);
-  while (!in.rest().empty()) {
-    const ByteView part = in.sized();
-    moment.parts.emplace_back(part.begin(), part.end());
+  const auto read_into = [&](std::vector<Bytes>& parts, bool is_there) {
+    const ByteView part = is_there ? in.sized() : ByteView();
+    parts.emplace_back(part.begin(), part.end());
+  };
+  std::vector<std::uint64_t> places((flags & kHasPresent) != 0 ? in.varint(kSlotBytes) : 0);
+  for (std::uint64_t& place : places) read_into(moment.present_parts, (place = in.varint()) == 0);
+  while (!in.rest().empty()) read_into(moment.parts, true);
+  for (std::size_t n = 0; n < places.size(); ++n) {
+    if (places[n] > moment.parts.size()) return std::nullopt;
+    if (places[n] > 0) moment.present_parts[n] = moment.parts[places[n] - 1];
   }
   return in.done() ? std::optional(std::move(moment)) : std::nullopt;
 }
@@ -83,6 +101,29 @@ bool bounds_true_time(const Bytes& bytes, const Roster& roster) {
   const PartPtr part = read_part(bytes, roster).value;
   const auto* held = part ? std::get_if<BearingPart>(&part->content) : nullptr;
   return held != nullptr && held->role == Role::truth;
+}
+
+std::optional<std::pair<Answer, Evidence>> answer_by(std::span<const Bytes> kept_parts, Nanos shift,
+                                                     bool same_era, Reading reading, const Roster& roster) {
+  Evidence evidence;
+  std::vector<PartPtr> parts;
+  for (const Bytes& kept : kept_parts) {
+    if (!same_era && !bounds_true_time(kept, roster)) continue;
+    auto bytes = shifted(kept, shift, roster);
+    if (!bytes || !parts.emplace_back(read_part(*bytes, roster).value)) return std::nullopt;
+    evidence.push_back(std::make_shared<const Bytes>(std::move(*bytes)));
+  }
+  const auto [answer, problem] = answer_from(parts, reading, roster);
+  if (problem || (!same_era && !answer.true_interval)) return std::nullopt;
+  return std::pair(answer, std::move(evidence));
+}
+
+bool is_better(const Answer& one, const Answer& other) {
+  const auto widths = [](const Answer& answer) {
+    return std::pair(answer.interval ? answer.interval->width() : kMaxTime,
+                     answer.group_interval ? answer.group_interval->width() : kMaxTime);
+  };
+  return widths(one) < widths(other);
 }
 
 /// Whether more or less time has passed between the two than the counter's `step` allows.
@@ -126,13 +167,22 @@ PastReadings::PastReadings(const std::filesystem::path& file, CounterBase clock)
 }
 
 void PastReadings::keep(const Answer& now, const Answer& later, const Evidence& evidence,
-                        std::optional<Nanos> chip_lead) {
-  if (!later.interval && !later.group_interval) return;
+                        std::optional<Nanos> chip_lead, const Evidence& present) {
+  if (!later.interval && !later.group_interval && present.empty()) return;
   Moment moment{now.boot, clock_, now.era.number, now.counter, {}, chip_lead};
-  if (now.time && later.time) moment.times = {*now.time, *later.time};
+  if (now.time) moment.times = {*now.time, later.time.value_or(*now.time + kServes)};
   for (const SharedBytes& part : evidence) moment.parts.push_back(*part);
+  for (const SharedBytes& part : present) moment.present_parts.push_back(*part);
+  if (moment.present_parts == moment.parts || encode(moment).size() > kSlotBytes)
+    moment.present_parts.clear();
   const Bytes slot = encode(moment);
-  const std::size_t place = static_cast<std::size_t>((clock_.origin + now.counter.ns) / kGap) % kSlots;
+  // Rounds can come close together, so one may take the place of the next.
+  const Nanos due = (clock_.origin + now.counter.ns) / kGap;
+  const Nanos turn = last_turn_ >= due ? due + 1 : due;
+  if (std::exchange(last_turn_, turn) == turn)
+    std::erase_if(earlier_, [&](const Moment& old) { return order_of(old) == last_kept_; });
+  last_kept_ = order_of(moment);
+  const std::size_t place = static_cast<std::size_t>(turn) % kSlots;
   // A moment that is not kept leaves its readings to the ones before, or refused.
   if (slot.size() <= kSlotBytes)
     std::ignore = pwrite(file_.get(), slot.data(), slot.size(), static_cast<off_t>(place * kSlotBytes));
@@ -151,7 +201,8 @@ void PastReadings::forget() {
 std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Counter reading, Member self,
                                                                 const Roster& roster, Counter now,
                                                                 const Answer& present,
-                                                                std::optional<Nanos> chip_lead) const {
+                                                                std::optional<Nanos> chip_lead,
+                                                                Use use) const {
   const auto next = std::ranges::upper_bound(earlier_, std::pair(boot, reading), {}, order_of);
   if (next == earlier_.begin()) return std::nullopt;
   const auto moment = std::prev(next);
@@ -167,25 +218,26 @@ std::optional<std::pair<Answer, Evidence>> PastReadings::recall(BootId boot, Cou
   const Nanos shift = moment->clock.origin - clock_.origin;
   const Counter at = reading + shift;
   if (at >= (shift == 0 ? now : Counter{}) || now - at > kHistory) return std::nullopt;
-  Evidence evidence;
-  std::vector<PartPtr> parts;
-  for (const Bytes& kept : moment->parts) {
-    if (!same_era && !bounds_true_time(kept, roster)) continue;
-    auto bytes = shifted(kept, shift, roster);
-    if (!bytes || !parts.emplace_back(read_part(*bytes, roster).value)) return std::nullopt;
-    evidence.push_back(std::make_shared<const Bytes>(std::move(*bytes)));
-  }
   const auto time =
       same_era ? time_at(reading, *moment, next == earlier_.end() ? nullptr : &*next) : std::nullopt;
-  auto [answer, problem] = answer_from(parts, {self.device, self.boot, at, time}, roster);
-  if (problem || (!same_era && !answer.true_interval)) return std::nullopt;
+  const bool moves = use == Use::record;
+  const Reading moved{self.device, moves ? self.boot : boot, moves ? at : reading, time};
+  std::optional<std::pair<Answer, Evidence>> found;
+  for (const auto* parts : {&moment->present_parts, &moment->parts}) {
+    const bool serves =
+        !parts->empty() && (parts == &moment->parts || reading - moment->at <= kPresentServes);
+    auto each = !serves ? std::nullopt : answer_by(*parts, moves ? shift : 0, same_era, moved, roster);
+    if (each && (!found || is_better(each->first, found->first))) found = std::move(each);
+  }
+  if (!found) return std::nullopt;
+  Answer& answer = found->first;
   // The host's clock may have stood still since, as in a paused virtual machine.
   const Nanos chip_slack = kSecond + drift(now - (moment->at + shift), kTimelinePpb);
   if (conflict(answer, present, now - at, roster.rules().ratings) ||
       (chip_lead && moment->chip_lead && *chip_lead - chip_slack > *moment->chip_lead))
     return std::nullopt;
   if (!same_era) answer.reason = Reason::starting;
-  return std::pair(answer, std::move(evidence));
+  return found;
 }
 
 std::filesystem::path past_readings_of(const std::filesystem::path& folder) {

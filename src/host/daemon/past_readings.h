@@ -15,10 +15,11 @@ namespace meshtime {
 /// Both starts count the same clock, so the next one only has to move that evidence below its own zero.
 class PastReadings {
  public:
-  /// A moment's evidence is chosen for this much later, as a page gives captures for some seconds after a
+  /// A moment also has the evidence for this much later, as a page gives captures for some seconds after a
   /// kill.
   static constexpr Nanos kServes = 4 * kSecond;
-  static constexpr Nanos kGap = kSecond;
+  /// It has room for one moment in each.
+  static constexpr Nanos kGap = kSecond / 4;
 
   struct Moment {
     BootId boot = 0;
@@ -27,15 +28,21 @@ class PastReadings {
     Counter at;
     std::optional<Interval<MeshTime>> times;  ///< Its clock then, and as it would be `kServes` later.
     std::optional<Nanos> chip_lead;           ///< As `Platform` gives it.
-    std::vector<Bytes> parts;
+    std::vector<Bytes> parts;                 ///< For `kServes` later.
+    std::vector<Bytes> present_parts;         ///< For `at`, if they are others.
   };
+
+  /// A record is of the start that signs it, which is no member of the datum, even if the last one was. So
+  /// only an answer can be as tight as it was. Its evidence and counter are then the last start's.
+  enum class Use : std::uint8_t { record, answer };
 
   /// `clock` is the counter's, and must have a name. Throws std::system_error.
   PastReadings(const std::filesystem::path& file, CounterBase clock);
 
-  /// Call every `kGap`, with the answers for now and for `kServes` later, and the evidence for the second.
+  /// Call as the device renews its evidence, with the answers for now and for `kServes` later. `evidence` is
+  /// for the second.
   void keep(const Answer& now, const Answer& later, const Evidence& evidence,
-            std::optional<Nanos> chip_lead = {});
+            std::optional<Nanos> chip_lead = {}, const Evidence& present = {});
   /// For a device that has taken its answers back.
   void forget();
   /// The answer for a reading of an earlier start, as one of the start `self`, whose counter reads `now`.
@@ -44,11 +51,14 @@ class PastReadings {
   [[nodiscard]] std::optional<std::pair<Answer, Evidence>> recall(BootId boot, Counter reading, Member self,
                                                                   const Roster& roster, Counter now,
                                                                   const Answer& present = {},
-                                                                  std::optional<Nanos> chip_lead = {}) const;
+                                                                  std::optional<Nanos> chip_lead = {},
+                                                                  Use use = Use::record) const;
 
  private:
   Descriptor file_;
   CounterBase clock_;
+  Nanos last_turn_ = -1;  ///< Of the last moment kept, in `kGap` of that clock.
+  std::pair<BootId, Counter> last_kept_;
   std::vector<Moment> earlier_;  ///< In order of boot and reading.
 };
 

@@ -229,6 +229,7 @@ class Daemon final : public Port {
           spdlog::error("{}", result.error);
       }
       device_.on_disk(std::move(result), now);
+      desk_.keep_reading(now);
     }
     outlook_changed_ = true;
   }
@@ -325,7 +326,7 @@ class Daemon final : public Port {
   void note_status(Counter now) {
     if (now < next_status_note_ || !spdlog::should_log(spdlog::level::warn)) return;
     next_status_note_ = now + 3 * kSecond;
-    const ipc::Report report = desk_.report();
+    const ipc::Report report = desk_.report(false);
     record_watch_.note(report.log, *device_.roster(), now);
     const Answer& answer = report.keeper.answer;
     if (std::exchange(noted_reason_, answer.reason) == answer.reason) return;
