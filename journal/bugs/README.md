@@ -296,6 +296,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A gateway that lost its archive forgot whom it may give to](records/new-archive-forgot-its-keepers.md)
 - [A holder acknowledged a relapse that it had not saved](records/relapse-was-acknowledged-unsaved.md)
 - [A holder erased the last copy on a collector's old word](records/last-copy-is-erased-on-an-old-word.md)
+- [A holder never sent on an entry that it had repaired](records/heir-forgets-a-repaired-entry.md)
 - [A holder whose disk had stalled erased the last copy](records/stalled-holder-erases-the-last-copy.md)
 - [A holder whose disk was dead was never asked again](records/stalled-holder-is-not-asked-again.md)
 - [A log that was half restored was called clear](records/half-restored-log-is-called-clear.md)
@@ -591,8 +592,10 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [S464: A cut-off pair loses its group](service/s464-cut-off-pair.md)
 - [S465: Feeds that fail before the power leave seconds](service/s465-feeds-fail-first.md)
 - [S469: Two reboots on late links leave seconds](service/s469-late-links-leave-seconds.md)
+- [S924: A full device whose index had lost its root gave no time](service/s924-bad-root-of-the-index.md)
 - [S940: An impostor widens vehicles](service/s940-an-impostor-widens-vehicles.md)
 - [S1001: A holder with a long log was never freed](service/s1001-slow-holder.md)
+- [S2009: A device that missed an era waits 36 s](service/s2009-missed-era-waits.md)
 - [Sleepers that restart beside a fall miss its heal](service/restarted-sleepers-miss-a-heal.md)
 - [The fix of S63 lost records in tunnels](service/s63-tunnels-gave-way-too.md)
 - [Two members failed in a hand-over (S981, open)](service/members-fail-in-a-hand-over.md)
@@ -621,6 +624,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
 - [An empty disk goes back within an era](time/empty-disk-goes-back-within-an-era.md)
+- [An old era lingers beside anchored neighbours](time/old-era-lingers-beside-an-anchor.md)
 - [An unrated chip shows no pause between two starts](time/unrated-chip-misses-a-pause-between-starts.md)
 - [Chips in local time look like a pause](time/chips-in-local-time.md)
 - [Chips show a pause, and are not heeded](time/chips-show-a-pause.md)
@@ -729,6 +733,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A slow consumer doubted a sound first try](verdicts/slow-consumer-doubted-a-first-try.md)
 - [A sound retried event was in doubt in its bundle](verdicts/bundle-doubts-a-sound-retried-event.md)
 - [A span just before a visit was called complete](verdicts/span-before-a-visit-has-no-open-tail.md)
+- [A span left out a retried alarm in silence](verdicts/a-span-left-out-a-retried-alarm.md)
 - [A stalled disk had a keyed stamp called backdated](verdicts/stalled-disk-backdates-a-keyed-stamp.md)
 - [A timeline beside a `collect` named no missing gateway](verdicts/sources-after-the-logs.md)
 - [After retiring, a bundle called covered stamps a thief's](verdicts/retiring-put-covered-stamps-in-doubt.md)
