@@ -8,10 +8,11 @@ Violations check_promises(const Index& index) {
   check_forecasts(index, found);
   check_clocks(index, found);
   check_records(index, found);
+  check_claims(index, found);
   check_flags(index, found);
   check_service(index, found);
   check_losses(index, found);
-  if (index.setup().mode == "sim") {
+  if (index.outcome().untimed.empty()) {
     check_deadlines(index, found);
     check_exposure_is_said(index, found);
   }

@@ -72,6 +72,24 @@ struct Exposure {
   Nanos said_ns = 0;    ///< and the age that the device gave.
 };
 
+/// What `get` said of a stamp, beside the best that was true while it was being answered.
+struct Claim {
+  Nanos true_ns = 0;
+  Device device = 0;
+  std::string id;
+  std::uint32_t copies = 0;
+  bool clear = false;
+  std::uint32_t disks = 0;
+  bool was_clear = false;
+};
+
+/// A device said that a stamp was long exposed, though all in the mine had been safe for a minute.
+struct Worry {
+  Nanos true_ns = 0;
+  Device device = 0;
+  Nanos said_ns = 0;
+};
+
 /// How long a neighbour must have been there for a device to be expected to know of it.
 inline constexpr Nanos kKnownFor = 10 * kSecond;
 
@@ -174,6 +192,7 @@ struct Setup {
   std::int64_t bit_rate = 1'000'000;
   std::int64_t channels = 1;
   double loss = 0;
+  bool within_capacity = false;  ///< The scenario says so of its load, which then excuses nothing.
   bool batteries = false;
   std::string calendar = "battery";  ///< Or `saved`, or `none`.
   Nanos calendar_error_ns = 0;       ///< The most that a sound one is out at 0 s, its tick included.
@@ -242,6 +261,8 @@ struct Outcome {
   std::deque<AnswerRow> outlooks;
   std::vector<Loss> losses;
   std::vector<Exposure> exposures;
+  std::vector<Claim> claims;  ///< These two come only from an audit.
+  std::vector<Worry> worries;
   std::vector<BrokenForecast> broken_forecasts;
   std::vector<Seating> seatings;
   std::vector<Sighting> vehicles;  ///< By time.
@@ -253,6 +274,7 @@ struct Outcome {
   RateExtremes rates;
   std::vector<ProcessCost> processes;
   std::vector<PowerRow> power;
+  std::string untimed;  ///< Why late and unreported stamps cannot be charged to the devices, if they cannot.
   std::vector<std::string> notes;       ///< What a reader must know, such as "signatures were replaced".
   std::map<std::string, double> extra;  ///< Further figures for report.json, such as `wall_s`.
 };
