@@ -8,6 +8,6 @@ Found by a tester that had not written the code (a model), in a recorded storm.
 
 **Fix.** It says so. Gateways that share one archive read it only at their start. Following it would show them alarms that had reached only another, even with their cable cut, and every gateway would read every stamp.
 
-**Test.** `lab/emulated_gateway_recalls_its_alarms.py`.
+**Test.** `lab/emulated_gateway_recalls_its_alarms.py`. Its first form emptied the disk, and passed without the fix, as the lab then leaves the saved board.
 
 **Cost.** A thread for each emulated gateway, as a real one has.

@@ -31,6 +31,7 @@ The slowest alarm, in seconds from the heal, on seeds 1 to 5:
 | that, and waits that follow the last round trip | 58, 71, 55, 66, 67 |
 | new alarms go apart only behind 12 others, not 4 | 51, 68, 28, 65, 33 |
 | that, and waits that follow the last round trip | 41, 70, 28, 68, 31 |
+| alarms never rest for rivals on the air | 57, 37, 37, 40, 40, against 56, 49, 39, 68, 41 in the same later build |
 
 ## Wrong guesses
 
@@ -39,4 +40,4 @@ The slowest alarm, in seconds from the heal, on seeds 1 to 5:
 
 ## What is left
 
-On the air, alarms weigh no more than the time's news, which every restarted device sends. [Records stall for the same reason](../../records/a-backlog-among-restarts.md).
+On the air, alarms weigh no more than the time's news, which every restarted device sends. The last row shows that their share is not all of it. [Records stall for the same reason](../../records/a-backlog-among-restarts.md).

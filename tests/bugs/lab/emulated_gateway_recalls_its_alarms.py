@@ -1,4 +1,4 @@
-"""The one gateway of an emulated mine archives an alarm. It then loses power, and its disk, but not its archive.
+"""The one gateway of an emulated mine archives an alarm. It then loses power, as if before it had saved its board.
 
 Right: it shows the alarm again, as a real one does.
 """
@@ -13,7 +13,7 @@ from rig.lab import running
 KILLED_AT_S = 60
 SCENARIO = f"""duration_s = 600
 gateways = {{where = ["portal"]}}
-event = [{{at_s = {KILLED_AT_S}, do = "kill", devices = [0], disk = "empty", for_s = 2}}]
+event = [{{at_s = {KILLED_AT_S}, do = "kill", devices = [0], for_s = 2}}]
 """
 
 
@@ -33,6 +33,8 @@ def case(folder: Path) -> None:
         sensor = meshtime.Client(devices[3])
         alarm = sensor.stamp(meshtime.Event.of(b"CH4 2.1%", label="methane", carry=True, urgent=True))
         assert sensor.wait_delivered(alarm.id, timeout_s=KILLED_AT_S)
-        time.sleep(KILLED_AT_S / 2)
+        board = devices[0] / "alarms"
+        until(lambda: board.exists() and b"methane" in board.read_bytes(), "the board to be saved")
+        board.unlink()
         until(lambda: time.sleep(0.5) or boot() != first_boot, "the restart")
         eventually(90, shows, "the gateway does not show an alarm that is in its archive")
