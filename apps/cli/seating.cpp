@@ -163,7 +163,14 @@ std::optional<std::uint32_t> Seating::era_to_set_aside(const Roster& roster, Tru
 // To drop it instead would fork the mine, if any device has taken it after all.
 RosterPtr Seating::with_era_set_aside(const Roster& roster, std::uint32_t version, TrueTime date,
                                       std::span<const DeviceId> voters) const {
-  const RosterPtr before = roster.at_version(version - 1);
+  // An era that a merge began goes with the updates that carry the merged branch.
+  std::uint32_t last_kept = version - 1;
+  for (; last_kept > roster_format::kFirstVersion; --last_kept) {
+    if (Reader in(roster.section(last_kept));
+        roster_format::read_update(in).value.change != roster_format::Change::carry)
+      break;
+  }
+  const RosterPtr before = roster.at_version(last_kept);
   const std::string era = fmt::format("era {}, which is dated {},", roster.at_version(version)->era().number,
                                       zone().format(roster.at_version(version)->era().date.ns));
   if (before->signer() != roster.signer()) {

@@ -108,8 +108,12 @@ Keeper look_at(const fs::path& folder, const fs::path& records) {
                 .path = word_for(machine_id() + (fs::weakly_canonical(absolute(folder)) / "").string()),
                 .mount = word_for(fmt::format("{}\n{}", mount.point.string(), mount.root.string())),
                 .may_be_on_root = !mount.point.has_relative_path(),
-                .found_ns = date_ns(),
-                .fault = missing_disk(records)};
+                .found_ns = date_ns()};
+  try {
+    keeper.fault = missing_disk(records);
+  } catch (const std::system_error& error) {
+    keeper.doubt = fmt::format("it is not known whether its disk is mounted: {}", error.what());
+  }
   if (!exists(records)) return keeper;
   keeper.birthmark = birthmark_of(records);
   const std::optional<Identity> kept = identity_in(folder);

@@ -36,6 +36,8 @@ struct Keeper {
 
   /// Why its host refuses it, whoever has confirmed it. A mirror then asks nothing, so this is never sent.
   std::string fault;
+  /// Why its host cannot tell whether a disk is missing. It may be filled, but is given nothing.
+  std::string doubt;
 };
 void write_keeper(Writer& out, const Keeper& keeper);
 Keeper read_keeper(Reader& in);

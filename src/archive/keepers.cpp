@@ -119,6 +119,7 @@ std::vector<std::string> Keepers::scopes() const {
 
 std::string Keepers::admit(const Keeper& keeper, const fs::path& giver, const std::string& scope) {
   if (!keeper.fault.empty()) return keeper.fault;
+  if (!keeper.doubt.empty()) return keeper.doubt;
   if (keeper.is_in_memory && !(is_a_trial() && is_in_memory(giver)))
     return "it is kept in memory, which a reboot would empty";
   if (keeper.birthmark != 0 && keeper.birthmark == birthmark_of(giver))

@@ -77,7 +77,7 @@ class Reliever {
       lacks_retired_ = lacks_retired_ || !ask.holds_retired;
     }
     const archive::Keeper& keeper = ask.keeper.emplace(depot_.keeper());
-    std::string objection = depot_.objection_to(keeper, plan_.key_file);
+    std::string objection = keeper.doubt.empty() ? depot_.objection_to(keeper, plan_.key_file) : keeper.doubt;
     if (objection.empty() && !knows_keepers && keeper.trust == archive::Trust::unconfirmed)
       objection = archive::kIsUnconfirmed;
     if (!objection.empty()) {

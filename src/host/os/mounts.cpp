@@ -33,7 +33,8 @@ std::vector<Mount> mounts_in(const char* file) {
     char* upper = nullptr;
     std::size_t size = 0;
     mounts.push_back({text_of(mnt_fs_get_target(line)), text_of(mnt_fs_get_root(line)),
-                      text_of(mnt_fs_get_source(line)), mnt_fs_get_id(line)});
+                      text_of(mnt_fs_get_source(line)), mnt_fs_get_id(line), mnt_fs_get_parent_id(line),
+                      mnt_fs_get_devno(line)});
     if (mnt_fs_get_option(line, "upperdir", &upper, &size) == 0 && upper != nullptr)
       mounts.back().upper_layer = std::string(upper, size);
   }
@@ -41,6 +42,23 @@ std::vector<Mount> mounts_in(const char* file) {
 }
 
 std::vector<Mount> mounted() { return mounts_in("/proc/self/mountinfo"); }
+
+/// As systemd does for a service's ReadWritePaths. It shows only what the mount point has itself.
+bool is_bound_onto_itself(const Mount& mount, const std::vector<Mount>& all) {
+  const auto parent = std::ranges::find(all, mount.parent, &Mount::id);
+  return parent != all.end() && parent->device == mount.device &&
+         (parent->root / mount.point.lexically_relative(parent->point) / "").lexically_normal() ==
+             mount.root / "";
+}
+
+bool has_a_disk(const fs::path& point, const std::vector<Mount>& all) {
+  const auto is_there = [&](const Mount& each) { return each.point == point; };
+  const auto is_a_disk = [&](const Mount& each) {
+    return is_there(each) && !is_bound_onto_itself(each, all);
+  };
+  return exists(point) && is_mount_root(point) &&
+         (std::ranges::none_of(all, is_there) || std::ranges::any_of(all, is_a_disk));
+}
 
 }  // namespace
 
@@ -65,13 +83,13 @@ fs::path missing_mount_above(const fs::path& folder) {
   const std::vector<Mount> now = mounted();
   for (const Mount& listed : mounts_in(_PATH_MNTTAB)) {
     fs::path point = (listed.point / "").lexically_normal().parent_path();
-    if (!point.is_absolute() || !point.has_relative_path()) continue;
+    if (!point.is_absolute() || !point.has_relative_path() || listed.source == listed.point) continue;
     const bool is_named = is_within(named, point);
     // One that is mounted is not looked at, as its server may hang.
     if (std::error_code unknown; std::ranges::count(now, point, &Mount::point) == 0) {
       if (fs::path target = fs::weakly_canonical(point, unknown); !unknown) point = std::move(target);
     }
-    if ((is_named || is_within(real, point)) && !(exists(point) && is_mount_root(point))) return point;
+    if ((is_named || is_within(real, point)) && !has_a_disk(point, now)) return point;
   }
   return {};
 }

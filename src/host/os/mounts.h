@@ -1,6 +1,7 @@
 // The host's tables of mounts. These throw std::system_error if one cannot be read, which shows nothing.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -12,6 +13,8 @@ struct Mount {
   std::filesystem::path root;  ///< The folder of its file system that shows there.
   std::string source;
   int id = 0;
+  int parent = 0;
+  std::uint64_t device = 0;
   std::filesystem::path upper_layer;  ///< Of an overlay. It may be out of sight.
 };
 
