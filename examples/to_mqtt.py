@@ -156,7 +156,8 @@ class Broker:
         if self.tls and options.cert_file:
             self.tls.load_cert_chain(options.cert_file, options.key_file)
         self.client: mqtt.Client | None = None
-        self.protocol, self.connect_at, self.heard_at = mqtt.MQTTv5, 0.0, 0.0
+        self.connect_at, self.heard_at = 0.0, 0.0
+        self.rebuffs = 0  # How often in a row it has turned a connection down, and not just been silent or away.
         self.in_flight: dict[int, Message] = {}
         self.reasons: dict[int, int] = {}
         self.places, self.largest, self.refusal = 0, 0, ""  # From the broker's answer to a connection.
@@ -168,9 +169,14 @@ class Broker:
             print(f"{self.options.host}: {trouble or relief}", file=sys.stderr, flush=True)
         self.said[subject] = trouble
 
+    def speaks_5(self) -> bool:
+        """Only MQTT 5 says that a message is refused, or has no subscriber. So 3.1.1 gets only every fourth try."""
+        return bool(self.options.user or self.options.cert_file) or self.rebuffs % 4 < 3
+
     def connect(self) -> None:
         # A name of up to 23 letters and digits is one that every broker must take.
-        client = mqtt.Client(client_id="meshtime" + secrets.token_hex(6), protocol=self.protocol)
+        client = mqtt.Client(client_id="meshtime" + secrets.token_hex(6),
+                             protocol=mqtt.MQTTv5 if self.speaks_5() else mqtt.MQTTv311)
         client.on_socket_open = lambda _client, _data, link: read_reasons(link, self.reasons)
         client.on_connect = lambda _client, _data, _flags, *answer: self.on_connect(*answer)
         client.on_publish = lambda _client, _data, packet: self.on_answer(packet)
@@ -184,7 +190,7 @@ class Broker:
             self.client, self.heard_at = client, time.monotonic()
         except OSError as failure:
             self.report("link", f"it cannot be reached: {failure}")
-            self.connect_at = time.monotonic() + REST_S
+            self.connect_at, self.rebuffs = time.monotonic() + REST_S, 0
 
     def on_connect(self, code: Any, limits: object = None) -> None:
         if code != 0:
@@ -192,13 +198,11 @@ class Broker:
             return
         self.places = min(getattr(limits, "ReceiveMaximum", MOST_IN_FLIGHT), MOST_IN_FLIGHT)
         self.largest = getattr(limits, "MaximumPacketSize", sys.maxsize)
-        self.report("link", "", "connected")
+        self.report("link", "" if self.speaks_5() else "connected by MQTT 3.1.1, which hides refusals", "connected")
 
-    def hang_up(self, why: str) -> None:
+    def hang_up(self, why: str, is_silent: bool = False) -> None:
         self.report("link", self.refusal or why)
-        # Only MQTT 5 says when a user may not write to a topic. Earlier versions acknowledge, and drop the message.
-        if not (self.places or self.options.user or self.options.cert_file):
-            self.protocol = mqtt.MQTTv311 if self.protocol == mqtt.MQTTv5 else mqtt.MQTTv5
+        self.rebuffs = 0 if self.places or is_silent else self.rebuffs + 1
         if self.client and (link := self.client.socket()):
             link.close()
         self.client, self.places, self.refusal, self.is_wary = None, 0, "", bool(self.in_flight)
@@ -239,7 +243,7 @@ class Broker:
         if self.client.loop(wait_s) != mqtt.MQTT_ERR_SUCCESS or self.refusal:
             self.hang_up("it hung up" + ("" if self.tls else ". If it does so every time, that port may want TLS"))
         elif time.monotonic() - self.heard_at > PATIENCE_S:
-            self.hang_up(f"it has not answered for {PATIENCE_S} s")
+            self.hang_up(f"it has not answered for {PATIENCE_S} s", is_silent=True)
 
 
 def verdict(event: dict[str, Any]) -> str:

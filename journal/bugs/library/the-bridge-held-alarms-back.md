@@ -22,6 +22,8 @@ The cursor's own file still stays before everything that waits, so it means what
 
 An alarm with no subscriber is not repeated for ever, as a broker may say so of a message that a rule of its own has taken.
 
+A bridge with no user now tries MQTT 5 first. At first it fell back on 3.1.1 after any failed connection. Another tester hung the broker for 25 s, and the bridge then spoke 3.1.1 for good, and lost an alarm. It now falls back only after three refusals in a row, for one connection, and says so (`clients/bridge_falls_back_and_loses_an_alarm.py`).
+
 ## The reason codes
 
 Paho 1.6.1, which Debian 12 has, has no public way to a PUBACK's reason, and without that a refused message is lost unseen. The bridge used to override a private method. It now takes the socket that `on_socket_open` hands it, and notes the reasons as that is read. That still assumes that paho reads with `recv`.
