@@ -98,11 +98,23 @@ void Seating::install_up_to_era_ahead() {
 void Seating::require_no_quorum_outside(const Roster& roster) {
   if (is_told() || among_ == RunningDevice::Among::all || !group_) return;
   const std::size_t inside = live_voters(roster, answerers(census_, roster));
-  if (live_voters(roster, all_devices(roster)) < inside + roster.quorum()) return;
+  const std::size_t own = answerers(census_, roster).size();
+  if (live_voters(roster, all_devices(roster)) < inside + roster.quorum() &&
+      all_devices(roster).size() <= 2 * own)
+    return;
   tell("Asking again, beyond this device's group.");
   const CensusReport all = device_->census(mine, calendar_now(), RunningDevice::Among::all);
   const std::size_t reached = live_voters(roster, answerers(all, roster));
-  if (reached < inside + roster.quorum()) return;
+  if (reached < inside + roster.quorum()) {
+    const std::size_t others = std::max(answerers(all, roster).size(), own) - own;
+    if (others <= own) return;
+    const std::string what = fmt::format(
+        "{} devices answer from outside this device's group of {}, and an era begun here gives them no time",
+        others, own);
+    if (others <= 2 * own) return warn(what);
+    throw NotProven("nothing is signed, as " + what +
+                    ". Use a --device among them, or name the new voters with --alive");
+  }
   throw NotProven(fmt::format(
       "nothing is signed, as {} voters answer from outside this device's group, and a quorum is {}. An era "
       "begun here would take their time away. Use a --device among them, or name the new voters with --alive",

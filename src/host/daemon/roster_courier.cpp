@@ -1,6 +1,7 @@
 #include "host/daemon/roster_courier.h"
 
 #include "device/roster/signed_roster.h"
+#include "host/provision/known_rosters.h"
 
 namespace meshtime {
 namespace {
@@ -52,7 +53,7 @@ const RosterPtr& RosterCourier::newest(const RosterPtr& held) const {
 std::vector<RosterPtr> RosterCourier::rivals() const {
   std::vector<RosterPtr> found;
   for (const Histories::Held& rival : spreader_.histories().rivals()) {
-    if (rival.roster->signer() == spreader_.roster()->signer()) found.push_back(rival.roster);
+    if (is_to_be_heeded(*rival.roster, *spreader_.roster())) found.push_back(rival.roster);
   }
   return found;
 }

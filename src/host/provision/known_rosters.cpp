@@ -7,6 +7,12 @@
 
 namespace meshtime {
 
+bool is_to_be_heeded(const Roster& other, const Roster& own) {
+  if (other.signer() == own.signer()) return true;
+  const RosterPtr shared = own.at_version(last_shared_version(own, other));
+  return shared && shared->signer() == own.signer();
+}
+
 void KnownRosters::hold(const RosterPtr& roster) {
   if (roster == held_) return;
   learn(roster);
@@ -32,8 +38,7 @@ std::optional<DeviceId> KnownRosters::admit(const PublicKey& key, bool RosterEnt
   const RosterPtr& own = newest();
   std::optional<DeviceId> admitted;
   for (const RosterPtr& roster : ends_) {
-    // Another signer's key was replaced, and may have been stolen.
-    const auto holder = roster->signer() == own->signer() ? roster->holder(key) : std::nullopt;
+    const auto holder = is_to_be_heeded(*roster, *own) ? roster->holder(key) : std::nullopt;
     if (!holder) continue;
     if (!is_live(*roster, *holder, key)) return std::nullopt;
     if (roster == own && roster->entry(*holder).value_or(RosterEntry{}).*role) admitted = holder;

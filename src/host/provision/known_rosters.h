@@ -8,6 +8,10 @@
 
 namespace meshtime {
 
+/// Whether another branch is signed by the same key, or by one that the spare has since named in its place.
+/// Any other signer was replaced, and may have been stolen.
+bool is_to_be_heeded(const Roster& other, const Roster& own);
+
 /// Cheap to copy.
 class KnownRosters {
  public:
@@ -24,7 +28,7 @@ class KnownRosters {
   [[nodiscard]] const std::vector<RosterPtr>& all() const { return ends_; }
   /// The newest that follows from the device's.
   [[nodiscard]] const RosterPtr& newest() const;
-  /// The key's number in that, if it has the role there, and no other branch by the same signer has ended it.
+  /// The key's number in that, if it has the role there, and no branch that is heeded has ended it.
   [[nodiscard]] std::optional<DeviceId> admit(const PublicKey& key, bool RosterEntry::*role) const;
   /// The keys with which the device's own roster lets that number act in the role, and `admit` does not.
   [[nodiscard]] std::vector<PublicKey> barred(DeviceId device, bool RosterEntry::*role) const;
