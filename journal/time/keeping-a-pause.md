@@ -25,6 +25,8 @@ A device whose bounds already reach that time ignores the word, so a pause of a 
 
 Feeds do, through the tie. So do two chips that did not leap, if the others leapt onto their dates and may have been set. That denial is passed on too: without it, devices further in would have held the doubt beside a tight lease, with no time, for hours. A device with a chip waits 6 s before it acts on words, or its own chip, not yet read, would deny a true pause.
 
+At first no chip that had ever leapt could deny. A tester (a model) set five dates by 3 s, one at a time, and later two by a minute, which took the mine's time. Now only a leap about as long as the pause keeps a chip from denying it.
+
 ## What remains
 
-A doubt is not on the disk, though the bounds that it has widened are. Devices of 0.7 neither heed it nor pass it on, so finders beyond them have no time until feeds or a new era.
+A doubt is not on the disk, though the bounds that it has widened are. Devices of 0.7 neither heed it nor pass it on, so finders beyond them have no time until feeds or a new era. Nor can they deny one. So two upgraded neighbours whose dates are set forward while they are stopped have no time among hosts of 0.7, where before they had. That is open. They could tell of the leap as a running device does, which 0.7 answers, but that was not built.

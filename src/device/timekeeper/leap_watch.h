@@ -32,7 +32,7 @@ class LeapWatch {
   /// Links or feeds have shown a fault by themselves. Gives any leap that awaited a ruling.
   std::optional<CalendarLeap> on_clock_fault();
   [[nodiscard]] bool has_chip() const { return has_chip_; }
-  [[nodiscard]] bool has_leapt() const { return own_.has_value(); }
+  [[nodiscard]] Nanos last_leap() const { return own_ ? own_->leap.by : 0; }
   [[nodiscard]] bool awaits_ruling() const { return own_ && !own_->ruled; }
   /// What to tell neighbours: its leap, or 0 if another has told of one that its own chip does not show.
   [[nodiscard]] std::optional<BeaconExtra> extra(Counter now) const;

@@ -143,6 +143,9 @@ TEST(LeapWatch, APauseThatWasFoundBehindACutIsToldAfterTheHeal) {
 
 TEST(LeapWatch, ChipsThatWereSetBehindACutAreOutvotedAfterTheHeal) {
   Guests mine(1, 0, 0, 16);
+  // A chip that was once set a little can still deny a longer pause.
+  for (DeviceId device = 3; device < 7; ++device, mine.room.run(15 * kSecond))
+    mine.chips[device].leap = {3 * kSecond, true};
   for (DeviceId device = 0; device < 3; ++device) mine.room.nodes[device].side = 1;
   mine.room.run(10 * kSecond);
   mine.leap(3, 20 * kSecond, true);

@@ -114,7 +114,9 @@ std::optional<Nanos> PauseDoubt::review(const Neighbourhood& neighbourhood, cons
     return std::nullopt;
   // Feeds that are heard measure a pause, which is better than to allow for one.
   if (!word || (known.by_feeds && !own_)) return std::nullopt;
-  if (is_denied(*word, now) || (word->kind == Kind::possible && known.has_chip && !known.has_leapt)) {
+  const bool missed_it =
+      known.has_chip && (known.last_leap == 0 || known.last_leap < word->length - kLeapsDiffer);
+  if (is_denied(*word, now) || (word->kind == Kind::possible && missed_it)) {
     denied_ = {Kind::denied, now, word->reached};
     return std::nullopt;
   }

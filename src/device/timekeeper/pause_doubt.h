@@ -22,7 +22,7 @@ class PauseDoubt {
     /// By its tie, if feeds are heard.
     std::optional<Interval<MeshTime>> by_feeds;
     bool has_chip = false;
-    bool has_leapt = false;
+    Nanos last_leap = 0;  ///< Of that chip, since the last start saved it.
     bool awaits_ruling = false;
   };
 
