@@ -25,7 +25,7 @@ A device whose bounds already reach that time ignores the word, so a pause of a 
 
 Feeds do, through the tie. So do two chips that did not leap, if the others leapt onto their dates and may have been set. That denial is passed on too: without it, devices further in would have held the doubt beside a tight lease, with no time, for hours. A device with a chip waits 6 s before it acts on words, or its own chip, not yet read, would deny a true pause.
 
-At first no chip that had ever leapt could deny. A tester (a model) set five dates by 3 s, one at a time, and later two by a minute, which took the mine's time. Now only a leap about as long as the pause keeps a chip from denying it.
+At first no chip that had ever leapt could deny. A tester (a model) set five dates by 3 s, one at a time, and later two by a minute, which took the mine's time. Now only a leap about as long as the pause keeps a chip from denying it. The same tester restarted two finders behind a cut, which then denied their own pause. So saved bounds that are as wide count as such a leap. Those two can still give the old time for a few seconds after the heal, until the others tell them again.
 
 ## What remains
 

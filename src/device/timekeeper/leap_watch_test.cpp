@@ -141,6 +141,22 @@ TEST(LeapWatch, APauseThatWasFoundBehindACutIsToldAfterTheHeal) {
   EXPECT_GT(mine.room.answer(15).interval.value().width(), kPause);
 }
 
+TEST(LeapWatch, DevicesThatRestartDoNotDenyThePauseThatTheyFound) {
+  constexpr Nanos kPause = 20 * kSecond;
+  Guests mine(1, 0, 15, 20);
+  TestRoom& room = mine.room;
+  for (DeviceId device = 0; device < 5; ++device) room.nodes[device].side = 1;
+  room.run(5 * kSecond);
+  const Interval<MeshTime> before = room.answer(0).interval.value();
+  const Nanos began = room.now;
+  mine.leap(5, kPause, true);
+  room.run(60 * kSecond);
+  for (const DeviceId device : {3U, 4U}) room.start(device, 0);
+  room.run(20 * kSecond);
+  for (DeviceId device = 0; device < 5; ++device) room.nodes[device].side = 0;
+  mine.expect_pause_held(before, began, kPause, 1);
+}
+
 TEST(LeapWatch, ChipsThatWereSetBehindACutAreOutvotedAfterTheHeal) {
   Guests mine(1, 0, 0, 16);
   // A chip that was once set a little can still deny a longer pause.

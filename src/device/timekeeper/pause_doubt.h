@@ -22,7 +22,7 @@ class PauseDoubt {
     /// By its tie, if feeds are heard.
     std::optional<Interval<MeshTime>> by_feeds;
     bool has_chip = false;
-    Nanos last_leap = 0;  ///< Of that chip, since the last start saved it.
+    Nanos last_leap = 0;  ///< The most that it is known to have leapt, in this start or before.
     bool awaits_ruling = false;
   };
 
