@@ -12,4 +12,4 @@ Found by a reviewer that had not written the code (a model), by reading.
 
 **Cost.** With no archive in reach, a vehicle asks both holders, and one holder each 4 s at most to renew their words.
 
-**Test.** `HandOver.OneHoldersWordDoesNotEndTheReport`, `AVehicleMissesHoldersThatHadAssuredIt` and `AStampGetsAFarCopyThoughItsVehicleWasAwayWhenArchivesWereLost`.
+**Test.** `HandOver.OneHoldersWordDoesNotEndTheReport`, `AVehicleMissesHoldersThatHadAssuredIt`, `AStampGetsAFarCopyThoughItsVehicleWasAwayWhenArchivesWereLost` and `AHolderThatAnswersAndNeverSendsOnIsReplaced`.

@@ -277,6 +277,26 @@ TEST(HandOver, AHolderSendsOnAnEntryThatItHasHadToFetchAgain) {
   EXPECT_FALSE(road.is_reported(issued));
 }
 
+TEST(HandOver, AHolderThatAnswersAndNeverSendsOnIsReplaced) {
+  Road road(1, {});
+  road.is_parked = true;
+  road.run(kClearWithin);
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  const std::array holders{issued.receipts.at(0).holder, issued.receipts.at(1).holder};
+  const DeviceId second = holders[0] + holders[1] - lead_among(holders, kVehicle);
+  // It has the entry, but no receipt to show that it may send that on.
+  ASSERT_GT(std::erase_if(road.nodes[second].disk.rows,
+                          [&](const auto& row) {
+                            const std::optional<RowPlace> place = parse_place(bytes_of(row.first));
+                            return place && place->log.device == kVehicle &&
+                                   place->kind == RowPlace::Kind::receipt;
+                          }),
+            0U);
+  road.run(5 * kClearWithin);
+  EXPECT_TRUE(road.is_clear(issued));
+  EXPECT_FALSE(road.is_reported(issued));
+}
+
 TEST(HandOver, NobodyReportsALateStampInACalmHour) {
   for (const std::set<DeviceId>& gateways : {std::set<DeviceId>{0, kVehicle - 1}, {0}, {}}) {
     Road road(1, gateways);
