@@ -55,7 +55,8 @@ Uptime Clearance::seek_words(const Waiting& one) {
 }
 
 void Clearance::await(Waiting one) {
-  one.until = context_.now + longest_wait();
+  // Behind others' questions, it waits for as long as those are being answered.
+  one.until = context_.now + (waiting_.empty() ? longest_wait() : kLongestWait);
   if (waiting_.size() == kMaxWaiting || context_.now >= seek_words(one)) return one.then();
   waiting_.push_back(std::move(one));
 }

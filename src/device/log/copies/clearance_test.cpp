@@ -92,6 +92,17 @@ TEST(Copies, OfAHolderThatSignedAndKeptNothingAreNotCountedAndAreMadeAgain) {
   }
 }
 
+TEST(Copies, OfManyStampsThatAreAskedForAtOnceAreAllCountedOnSlowAir) {
+  LogMesh mesh(3);
+  mesh.run(20 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 200);
+  for (LogMesh::Node& node : mesh.nodes) node.air.byte_time = 2 * kMillisecond;
+  std::vector<std::uint64_t> tickets;
+  for (auto one = issued.rbegin(); one != issued.rend(); ++one, mesh.run(kMillisecond))
+    mesh.nodes[0].log->get(tickets.emplace_back(++mesh.last_ticket), one->id, mesh.nodes[0].now());
+  for (const std::uint64_t ticket : tickets) ASSERT_EQ(mesh.await(ticket).copies, 3) << ticket;
+}
+
 TEST(Copies, OfAHolderThatHasJustDiedAreNotCounted) {
   LogMesh mesh(3);
   mesh.run(20 * kSecond);

@@ -31,6 +31,16 @@ int NearProofs::copies_of(const Place& place, Uptime since) const {
   return 1 + static_cast<int>(std::min<std::ptrdiff_t>(others, kWantedReceipts));
 }
 
+RangeSet::Range NearProofs::run_around(DeviceId holder, const Place& place, Uptime since) const {
+  const Seq block = place.seq / kLongestRun * kLongestRun;
+  const RangeSet held = store_.state(place.log).held() & RangeSet(block, block + kLongestRun);
+  RangeSet::Range run = held.run_from(block);
+  while (run.end <= place.seq) run = held.run_from(run.end);
+  // A holder that sends the entries stops when its message is full.
+  while (const Proof* proof = find(holder, {place.log, run.first}, since)) run.first = proof->asked.end;
+  return run;
+}
+
 Uptime NearProofs::seek(const Place& place, Uptime since, bool reads_on) {
   const LogState& state = store_.state(place.log);
   if (!state.held().contains(place.seq) || copies_of(place, since) > static_cast<int>(kWantedReceipts))
@@ -44,8 +54,8 @@ Uptime NearProofs::seek(const Place& place, Uptime since, bool reads_on) {
         find(copy.device, place, since) != nullptr)
       continue;
     if (!questions_.contains(copy.device)) {
-      const Seq end = state.held().run_from(place.seq).end;
-      ask(copy.device, place.log, {place.seq, std::min(end, place.seq + (reads_on ? kLongestRun : 1))});
+      ask(copy.device, place.log,
+          reads_on ? run_around(copy.device, place, since) : RangeSet::Range{place.seq, place.seq + 1});
     }
     if (const Question& question = questions_.at(copy.device); question.is_out)
       asked_at = std::max(asked_at, question.asked_at);

@@ -13,7 +13,7 @@ class NearProofs {
   NearProofs(Context& context, LogStore& store, Replicator& replicator, const HolderWatch& watch)
       : context_(context), store_(store), replicator_(replicator), watch_(watch) {}
 
-  /// Asks those that have not proved an own entry since then, and with `reads_on` those that follow it too.
+  /// Asks those that have not proved an own entry since then, and with `reads_on` those around it too.
   /// Returns since when the last of them has been asked, or `kLongAgo` if none is worth waiting for.
   Uptime seek(const Place& place, Uptime since, bool reads_on);
   /// This disk, and the neighbours that have proved it since then.
@@ -34,6 +34,9 @@ class NearProofs {
 
   /// Null unless that holder was asked about the entry since then, and has answered.
   [[nodiscard]] const Proof* find(DeviceId holder, const Place& place, Uptime since) const;
+  /// The entries to ask about with one that is on this disk, and that the holder has not been asked about
+  /// since.
+  [[nodiscard]] RangeSet::Range run_around(DeviceId holder, const Place& place, Uptime since) const;
   void ask(DeviceId holder, const LogId& log, RangeSet::Range span);
   void on_answer(Proof proof, std::uint64_t nonce, const Replicator::Outcome& outcome);
   /// Takes this disk's entries from `left` out of what the holder has given. Nothing may remain.
