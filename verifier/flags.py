@@ -93,8 +93,15 @@ class FlagBook:
         """Of two devices that had one number, an accuser means the one that it heard."""
         has_twin = occasion.start and len(self._roster.holders(accused)) > 1
         hearers = self._hearers.get(tag_of(occasion.start)) if occasion.start and has_twin else None
+
+        def means_its_twin(spell: Spell) -> bool:
+            if not (hearers and spell.heard):
+                return False
+            theirs = self._hearers.get(min(spell.heard)) if spell.accuser == accused else {spell.accuser}
+            return bool(theirs and theirs.isdisjoint(hearers))
+
         return [spell for spell in self._spells.get(accused, ())
-                if not (hearers and spell.heard and spell.accuser not in hearers) and self._may_meet(spell, occasion)]
+                if not means_its_twin(spell) and self._may_meet(spell, occasion)]
 
     def _accusers(self, accused: int, occasion: Occasion) -> set[int]:
         return {spell.accuser for spell in self._against(accused, occasion)}

@@ -11,7 +11,7 @@ from .evidence import Evidence, open_evidence
 from .parts import Bearing
 from .record import history_of
 from .roster import VEHICLE, Roster
-from .trails import ROUND, Moment, Tag, sightings_in
+from .trails import ROUND, Moment, Tag, sightings_in, tag_of
 from .when import Course, When, bounded, joined, when_of
 from .wire import SECOND, Bounds, Reader, Refused
 
@@ -101,6 +101,8 @@ class JournalSpells:
         if said.accused not in self._open:
             spell = self._open[said.accused] = Spell(entry.issuer.device, said.accused, said.verdict, when, when,
                                                      said.at)
+            if said.accused == entry.issuer.device:
+                self._last_heard[said.accused] = tag_of(entry.issuer)
             spell.heard.update(filter(None, [self._last_heard.get(said.accused)]))
             self._spells.append(spell)
             self._unheard[said.accused].append(spell)

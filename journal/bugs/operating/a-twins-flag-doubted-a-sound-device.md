@@ -21,3 +21,5 @@ Where two devices had the number, a flag is not held against a start that others
 ## Cost
 
 If the journals that show who heard whom are lost, both stay in doubt.
+
+**Since then.** The case failed again when the faulty twin accused itself, as a device hears no start of its own number. Such a flag now names the start that logged it, and counts against another only if some device heard both.

@@ -229,8 +229,13 @@ std::vector<const FlagSpell*> FlagBook::against(DeviceId accused, const Occasion
           ? hearers({accused, *occasion.boot})
           : std::set<DeviceId>();
   for (const FlagSpell& spell : spells_.at(accused)) {
+    // One that accused itself means the start that did, and any other that the same devices heard.
+    const std::set<DeviceId> theirs = spell.accuser == accused && !its_hearers.empty() && !spell.heard.empty()
+                                          ? hearers({accused, *spell.heard.begin()})
+                                          : std::set{spell.accuser};
     const bool means_its_twin =
-        !its_hearers.empty() && !spell.heard.empty() && !its_hearers.contains(spell.accuser);
+        !its_hearers.empty() && !spell.heard.empty() && !theirs.empty() &&
+        std::ranges::none_of(theirs, [&](DeviceId each) { return its_hearers.contains(each); });
     if (!means_its_twin && may_meet(spell, occasion)) spells.push_back(&spell);
   }
   return spells;

@@ -57,6 +57,7 @@ void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
   if (fresh) {
     raised_.push_back({{accusation.accused, {entry.log.device, accusation.verdict, when, when}}, last_});
     unheard_.emplace(accusation.accused, open->second);
+    if (accusation.accused == entry.log.device) last_heard_[accusation.accused] = entry.log.boot;
     if (last_heard_.contains(accusation.accused))
       raised_.back().logged.spell.heard = {last_heard_.at(accusation.accused)};
   }

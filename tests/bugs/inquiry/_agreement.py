@@ -8,7 +8,7 @@ from typing import Any
 
 import meshtime
 from _drawn_history import Happening, History
-from rig import require, rows, text
+from rig import SOURCE, require, rows, run, text
 from rig.hosts import command, events, say
 from rig.inquiry import second_verifier, timeline
 
@@ -119,6 +119,14 @@ class Inquiry:
         verdict = second_verifier(bundle)
         self.hold("both verifiers", code == 0 and verdict in ("VERIFIED",), choice, verdict, audit)
 
+    def check_second_verifier(self) -> None:
+        done = run("env", "-C", SOURCE, "/usr/bin/python3", "-B", "-m", "verifier", self.archive,
+                   "--roster", self.archive / "roster")
+        second = {each["id"]: each for each in map(json.loads, done.stdout.splitlines())}
+        for row in self.rows.values():
+            self.hold("the second verifier's verdict", second[row["id"]]["verified"] == (row["in_doubt"] == "0"),
+                      second[row["id"]], row)
+
     def check_stream(self) -> None:
         lines = events(self.archive)
         self.hold("the stream has each once", sorted(line["label"] for line in lines) == sorted(self.rows), lines)
@@ -139,6 +147,7 @@ class Inquiry:
             self.check_pair(above, each)
             self.check_selections(each)
         self.check_stream()
+        self.check_second_verifier()
 
 
 def judge(folder: Path, seed: int) -> None:
