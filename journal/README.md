@@ -112,6 +112,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [The poles of a mine](records/the-poles-of-a-mine.md) | The issuer picks two holders a fall apart from the survey, which took a short loop from up to 243 late stamps to none. | Partly replaced: [one map](records/one-map-of-the-tunnels.md) now chooses every far holder. |
 | [Trails across a power cut](records/trails-across-a-power-cut.md) | Trails are saved unsigned every 20 s, and the next start signs them. | Stands. |
 | [Trusting the issuer less](records/trusting-the-issuer-less.md) | A receipt states its holder's own bounds and the reading's age, which limits how far an issuer can move a stamp. | Stands. |
+| [Turns of alarms](records/turns-of-alarms.md) | Alarms that have waited go four batches at a time, and only silence counts against a gateway. The last of 75 arrives 9 s after a heal, where it took 124. | Stands. |
 | [What `clear` rests on](records/what-clear-rests-on.md) | A far holder proves its copy when a client asks, and silence gives null. | Partly replaced: a client is now told only [what is said after it asks](records/one-meaning-of-clear.md), and with no survey the reports go by [lists of neighbours](records/one-map-of-the-tunnels.md). |
 | [What a client does when a stamp gets no reply](records/client-retries.md) | The library resends only events that have a retry key, and reports the rest as in doubt. | Partly replaced: a resent event is [no longer refused](records/a-retry-key-names-an-event.md) after a restart. |
 | [What a record signs](records/record-format.md) | One COSE signature covers a whole batch with its evidence, and only the choice of stamp is unsigned. | Stands. |
@@ -123,7 +124,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
-| [A copy is given up only to storage that is other, lasting and meant](archive/giving-up-a-copy.md) | Each archive and shelf has an identity inside it, and whoever gives copies up remembers those that it has given to. With the file system's own answers, that replaces the notes of mount points. Nine kinds of wrong storage are now refused by all four jobs that give copies up. The price is one command, `segments confirm`, after a move to another disk. | Stands. |
+| [A copy is given up only to storage that is other, lasting and meant](archive/giving-up-a-copy.md) | Each archive and shelf has an identity inside it, and whoever gives copies up remembers those that it has given to. With the file system's own answers, that replaces the notes of mount points. Nine kinds of wrong storage are now refused by all four jobs that give copies up. The price is one command, `segments confirm`, after a move to another disk. | its rule of what is meant was replaced by [one confirmation of each keeper](archive/confirmed-keepers.md). |
 | [A full disk is freed from files that are already there](archive/full-disks.md) | Retiring now writes into spare files whose blocks were set aside, and a store on btrfs is rewritten in place. Full ext4, XFS and btrfs disks can then be freed, by root or by the service's user. Version 0.6 failed on all three. | Stands. |
 | [A head after the last stamp](archive/a-head-after-the-last-stamp.md) | A gateway's archive now tells a quiet device from a buried one within 22 s on mains power, and about 70 s on batteries, where it took 8 to 30 minutes. The quiet device signs a head, and sends it. On batteries that costs 2 to 3% more bytes on the air. | Stands. |
 | [A question costs what its answer holds](archive/catalogue.md) | An index in the user's cache took a timeline of ten seconds from 166 s of processor to 2. | Stands. |
@@ -134,6 +135,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Auditing and tracing from an archive](archive/auditing-an-archive.md) | An audit takes two passes over each log, and a trace works bounds out again from links alone. | Partly replaced: [segments](archive/segments.md) took the place of a store for each issuer. |
 | [Checking a bundle by making it again](archive/checking-a-bundle.md) | The second verifier works out every cell of a bundle again, and compares the texts. | Stands. |
 | [Comparing times only on a scale that they share](archive/decision-shared-timescales.md) | Two times are compared only on a scale that both have, and the answer may be unknown. | Stands. |
+| [Copies are given up only to a keeper that was confirmed](archive/confirmed-keepers.md) | An operator confirms each archive or shelf once, and that holds for one folder on one disk. It replaces the guesses at whether a folder looks like a mount point. `Keepers::admit` decides for `retire`, relief and both kinds of `collect`. The price is one command before a first job. | Stands. |
 | [Drawn histories of an archive](archive/drawn-histories.md) | Whole programs play drawn histories on a disk that knows what was synced, which found five faults that scripts had missed. | Stands. |
 | [Giving records up](archive/retention.md) | Each of four commands that give a copy up must leave the record elsewhere, and leave word of that. | Stands. |
 | [Hindsight time](archive/hindsight-time.md) | Both sides of a split now share one clock, on which 69 to 86% of the open side's accident stamps are tight, from 37 to 38%, and the sealed side's p99 is 2.1 to 2.6 ms, from 12 ms, but 9.7 ms on one seed of three. The records cannot give 95%. | Stands. |
@@ -145,6 +147,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [One proof for every deletion](archive/one-proof.md) | One function proves a copy, by syncing it and reading it from the disk, before any command gives another up. | Stands. |
 | [One time for each row of a timeline](archive/one-time-for-each-row.md) | A row now prints its mesh time with that time's own width, moved only as far as a proven order needs. With feeds lost, 14% of the rows that were proven later than the one above showed an earlier time. Now none does. | Stands. |
 | [Ordering the tries of an event](archive/ordering-tries.md) | An event's tries are ordered only where that is proven, and an excerpt carries what the judgement read. | Stands. |
+| [Orders without a chain](archive/orders-without-a-chain.md) | Each order in a timeline now rests on its two rows alone, so no third device can turn it. A simulated accident lost six of its 35 million orders, and takes as long as before. | Stands. |
 | [Proving that an excerpt is whole](archive/proving-an-excerpt-whole.md) | Each device's hash tree carries the hull of its times, which proves that nothing in a span was left out. | Stands. |
 | [Revocation goes by covers](archive/revocation-by-covers.md) | The authority signs which entries of a revoked device it still trusts, and no clock decides. | Stands. |
 | [Segments](archive/segments.md) | One open file takes every device's rows and is closed into segments, which took a gateway from 200 entries a second to about 3,000. | Partly replaced: the open file is [a plain log](archive/whole-commits.md), not SQLite. |
@@ -154,7 +157,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [What clears an unread source](archive/decision-unread-parts.md) | A failed reading stayed a fault until the archive held all that it might have missed. | Replaced by [signed heads](archive/signed-heads.md). |
 | [Where a counter carries time](archive/decision-unbroken-counters.md) | A counter carries time only along stretches in which neighbours are shown to have watched it. | Stands. |
 | [Whole commits in the open file](archive/whole-commits.md) | The open file is a log that is only appended to, so no reader or copier meets half a commit. | Stands. |
-| [Whose word an order is](archive/whose-word-an-order-is.md) | An order is kept, and graded by whether it holds even if an issuer lied. | Stands. |
+| [Whose word an order is](archive/whose-word-an-order-is.md) | An order is kept, and graded by whether it holds even if an issuer lied. | A row no longer inherits orders: see [orders without a chain](archive/orders-without-a-chain.md). The rest stands. |
 
 ## Hosts and fleets
 
@@ -215,14 +218,16 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Frames between hosts](lab/ferry.md) | Hosts send frames in batches and wait less for each other, which took twelve machines from 0.2 of real time to between 0.57 and 0.85. | Stands. |
 | [Holding devices to "beyond a fall in a minute"](lab/following-each-record.md) | The lab watches each finished write, and calls a stamp clear once two copies have over 20 devices between them. | Stands. |
 | [How the checker decides that intervals agree](lab/checker.md) | One exact pass in order of true time decides whether all intervals fit one time line. | Stands. |
+| [Joining a drawing's lines without losing any](lab/joining-lines.md) | Lines are joined only across gaps, never along themselves, and an assertion balances the metres read against those planned and left out. A plan's layout lists the true place of each device. | Stands. |
 | [Judging the air on mines that it was not tuned on](lab/working-mines.md) | `meshtime-lab mines` draws four shapes of mine, of which 0.4 served only half. | Stands. |
 | [Lanes of tests](lab/lanes-of-tests.md) | The tests run in three lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors. | Stands. |
 | [Linux hosts in the sweep](lab/linux-hosts-in-the-sweep.md) | `sweep --installed` draws the faults of Linux hosts, and leaves the fixed seeds as they are. | Stands. |
+| [Making the tests strict again](lab/strict-again.md) | Of twelve checks that had been eased for 0.7, five are restored, three are expected failures with a floor or cap, and four stand with a reason. A run of processes now fails on late stamps, and what was not checked is said to be so. | Stands. |
 | [Measuring 0.5](lab/figures-of-0.5.md) | Figures from mixed builds had flattered 0.5, so it was frozen and measured again on these seeds. | A measurement of its day. |
 | [Metering a battery in the lab](lab/metering-batteries.md) | The lab charges for the cryptography and listening that it skips, and both its modes agree to about 1%. | Stands. |
 | [One logbook for each host, and the report made afterwards](lab/process-lab-logbook.md) | Each host appends what it saw to a logbook, and the report is made afterwards. | Stands. |
 | [Opponents that are heard](lab/liars.md) | A liar changes each beacon before it is sealed, so that it is heard, and `hunt` searches for the worst. | Stands. |
-| [Planning from the links alone](lab/planning.md) | A model of hops and loads predicts p99 width and median current within 15% on 20 of 20 drawn mines, and finds falls from the links with no geometry. It plans 7,759 devices in 2 s. The p99 current is only good to 37%. | Stands. |
+| [Planning from the links alone](lab/planning.md) | A model of hops and loads predicts p99 width and median current within 15% on 20 of 20 drawn mines, and finds falls from the links with no geometry. It plans 7,759 devices in 2 s. The p99 current is only good to 37%. | replaced for plans, whose layouts now [place each device](lab/joining-lines.md#true-distances). |
 | [Running one mine on many threads](lab/simulator-threads.md) | Regions with their own clocks run one mine on many threads, with the same output on any number. | Stands. |
 | [Six seeds with no time](lab/six-seeds-with-no-time.md) | All six excused seeds have a link that has faded on every channel, and only those are excused now. | Stands. |
 | [Storms that judge something](lab/strict-storms.md) | A storm fails if any check has judged nothing, as four once passed on emptied archives. | Stands. |

@@ -245,7 +245,9 @@ struct Scenario {
   OscillatorSettings oscillator;
   int tolerated_faults = 1;
   double frames_per_s = 2;
-  double surveyed = 1;  ///< The share of the fixed devices that the roster's survey has, from the first on.
+  double surveyed = 1;   ///< The share of the fixed devices that the roster's survey has, from the first on.
+  bool reseated = true;  ///< After that survey. Otherwise the voters are those that it was founded with.
+  bool within_capacity = false;  ///< The load is said to be, so it excuses nothing.
   bool has_coordinates = false;  ///< For the devices of the first tunnel, which is taken to be straight.
   Nanos disk_sync = 2 * kMillisecond;
   RadioSettings radio;
@@ -256,6 +258,8 @@ struct Scenario {
   bool mirrored = false;
   double stamps_per_s = 0;  ///< Of the whole mine, with the sensors'.
   double zipf = 1;
+  /// In the simulator, each device is asked this often for one of its stamps. That takes air, so 0 asks none.
+  Nanos audit_every = 0;
   std::vector<std::pair<DeviceNumber, double>> sensors;  ///< Devices with rates of their own.
   std::vector<Event> events;  ///< In order of `from`; those at one instant in the file's order.
 

@@ -54,7 +54,7 @@ class Holder {
   struct Events {
     /// A neighbour may have fewer copies than it had.
     std::function<void(DeviceId)> on_shrunk;
-    std::function<Nanos(DeviceId)> known_for;
+    std::function<Nanos(DeviceId, bool is_new)> known_for;
     std::function<Bytes(const net::Path& but_for)> neighbour_lists;
     std::function<void(DeviceId, bool dead)> on_disk_state;
     /// A vehicle has left an entry here. See `Request::lead`.
@@ -88,6 +88,7 @@ class Holder {
     net::Packet packet;
     std::size_t holds = 1;
     bool no_room = false;
+    bool disk_fails = false;
     bool busy = false;
     std::optional<Receipt> receipt;
     bool stored_receipt = false;  ///< It was signed for an earlier request.

@@ -30,6 +30,8 @@ struct Request {
   bool shrunk = false;
   /// The sender's disk was empty, so a neighbour says how long it may have known the sender.
   bool lacking = false;
+  /// With that: it has never started before, unless its whole folder has been put back.
+  bool is_new = false;
   /// The sender can read nothing, so its holders answer for its entries.
   bool disk_dead = false;
   /// Two archives have the entries, so they are worth only room that is to spare.
@@ -83,6 +85,9 @@ struct Statement {
   /// It says nothing of places before the first, which is in the request's log, nor from the second on.
   Place from;
   std::optional<Place> until;
+  bool disk_fails = false;  ///< With `no_room`: its disk is not full, so erasing would not help.
+  /// Of an inventory: where each of its logs ended, if the last entries have been erased. Otherwise empty.
+  std::vector<Seq> erased_ends;
   Bytes later;  ///< The lists of neighbours that were asked for, if any. See device/net/neighbour_list.h.
 
   /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are

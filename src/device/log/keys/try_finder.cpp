@@ -40,25 +40,51 @@ void TryFinder::open() {
   context_.disk.read({keys_under(table_key(Table::forgetful), 1)}, [this](DiskResult& result) {
     opened_ = true;
     const bool is_read = !result.rows.empty() && !result.skipped_rows;
-    row_is_set_ = is_read && !result.rows[0].empty() && result.rows[0][0].value != Bytes{0};
-    if (!is_read || row_is_set_) note_loss();
+    if (is_read && !result.rows[0].empty()) row_ = result.rows[0][0].value;
+    Reader in(row_);
+    const bool was_forgetful = in.byte() != 0;
+    for (heeded_.clear(); in.ok() && !in.rest().empty();) {
+      const auto boot = in.word<BootId>();
+      heeded_.emplace_back(boot, in.varint());
+    }
+    if (!is_read || was_forgetful || !in.ok()) note_loss();
   });
 }
 
 void TryFinder::note_loss() { forgetful_until_ = context_.now + kRetriesWithin; }
 
+bool TryFinder::has_just_missed_some() const {
+  return !has_heeded_ && std::ranges::any_of(restorer_.erased_ends(), [&](const Place& end) {
+    return !net::contains(heeded_, std::pair(end.log.boot, end.seq));
+  });
+}
+
 void TryFinder::keep_forgetful_row() {
   if (!opened_) return;
   if (catch_up_.has_forgotten() && !std::exchange(loss_noted_, true)) note_loss();
-  const bool is_forgetful = context_.now < forgetful_until_;
-  if (is_forgetful == row_is_set_) return;
-  const Row row{table_key(Table::forgetful), {static_cast<std::uint8_t>(is_forgetful)}};
-  if (context_.disk.write_lazily(row, context_.now)) row_is_set_ = is_forgetful;
+  if (has_just_missed_some()) {
+    has_heeded_ = true;
+    note_loss();
+  }
+  for (const Place& end : restorer_.erased_ends()) {
+    if (net::contains(heeded_, std::pair(end.log.boot, end.seq))) continue;
+    if (heeded_.size() >= 2 * Restorer::kMaxErasedEnds) heeded_.erase(heeded_.begin());
+    heeded_.emplace_back(end.log.boot, end.seq);
+  }
+  Writer out;
+  out.byte(context_.now < forgetful_until_ ? 1 : 0);
+  for (const auto& [boot, end] : heeded_) {
+    out.word(boot);
+    out.varint(end);
+  }
+  Bytes row = out.take();
+  if (row != row_ && context_.disk.write_lazily({table_key(Table::forgetful), row}, context_.now))
+    row_ = std::move(row);
 }
 
 bool TryFinder::may_have_missed() const {
   if (!opened_ || context_.now < forgetful_until_ || (catch_up_.has_forgotten() && !loss_noted_) ||
-      !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() ||
+      has_just_missed_some() || !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() ||
       !context_.disk.read_failure().empty())
     return true;
   if (catch_up_.is_first_start() && catch_up_.has_asked_any()) return false;
@@ -69,6 +95,12 @@ bool TryFinder::may_have_missed() const {
 
 std::string_view TryFinder::obstacle() const {
   return catch_up_.is_held_up() ? context_.disk.failure(context_.now) : std::string_view();
+}
+
+// A request that was captured in this start was not made in an earlier one.
+bool TryFinder::may_yet_find(const StampRequest& request) const {
+  const bool is_new = request.boot == context_.boot() && !request.at_call && !request.recalled;
+  return !is_new && context_.now < Uptime{kRetriesWithin} && restorer_.has_some_in_reach();
 }
 
 void TryFinder::find(const StampRequest& request, Found found) {
@@ -106,21 +138,22 @@ void TryFinder::on_rows(Search search, const std::vector<KeyRange>& reads, const
 }
 
 void TryFinder::load(Search search, const StampId& id, bool is_exact) {
-  store_.load(id.log, {id.seq, id.seq + 1}, Check::signature,
-              [this, id, is_exact, search = std::move(search)](Seq, std::optional<StoredEntry> stored) {
-                const LogState& state = store_.state(id.log);
-                const bool erased = state.erased.contains(id.seq);
-                const bool is_kept =
-                    (state.archived() | (state.collected - state.withdrawn)).contains(id.seq);
-                if (!stored && erased && is_kept && is_exact)
-                  return search.found(EarlierTry{.id = id, .archived = true}, false);
-                if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
-                const Stamp& stamp = stored->entry.stamps[id.index];
-                if (stamp.digest != search.request.digest || stamp.label != search.request.label ||
-                    context_.is_anothers(stored->entry))
-                  return on_miss(search, false);
-                search.found(EarlierTry{id, std::move(stored)}, false);
-              });
+  store_.load(
+      id.log, {id.seq, id.seq + 1}, Check::signature,
+      [this, id, is_exact, search = std::move(search)](Seq, std::optional<StoredEntry> stored) mutable {
+        const LogState& state = store_.state(id.log);
+        const bool erased = state.erased.contains(id.seq);
+        const bool is_kept = (state.archived() | (state.collected - state.withdrawn)).contains(id.seq);
+        if (!stored && erased && is_kept && is_exact)
+          return search.found(EarlierTry{.id = id, .archived = true}, false);
+        search.has_key = search.has_key || (!stored && erased);
+        if (!stored || id.index >= stored->entry.stamps.size()) return on_miss(search, !erased);
+        const Stamp& stamp = stored->entry.stamps[id.index];
+        if (stamp.digest != search.request.digest || stamp.label != search.request.label ||
+            context_.is_anothers(stored->entry))
+          return on_miss(search, false);
+        search.found(EarlierTry{id, std::move(stored)}, false);
+      });
 }
 
 void TryFinder::on_miss(Search search, bool met_damage) {
@@ -136,7 +169,7 @@ void TryFinder::on_miss(Search search, bool met_damage) {
     search.give_up_at = std::max(search.give_up_at, std::min(limit, context_.now + kLongestLull));
   if (context_.now >= search.give_up_at || search.began < cut_off_ ||
       (search.settled && is_settled() && !may_mend))
-    return search.found(std::nullopt, met_damage || may_have_missed());
+    return search.found(std::nullopt, met_damage || search.has_key || may_have_missed());
   restorer_.hurry(context_.now + 2 * kLookAgainAfter);
   waiting_.push_back(std::move(search));
   look_at_.no_later_than(context_.now + kPollEvery);
