@@ -98,11 +98,23 @@ void Seating::install_up_to_era_ahead() {
 void Seating::require_no_quorum_outside(const Roster& roster) {
   if (is_told() || among_ == RunningDevice::Among::all || !group_) return;
   const std::size_t inside = live_voters(roster, answerers(census_, roster));
-  if (live_voters(roster, all_devices(roster)) < inside + roster.quorum()) return;
+  const std::size_t own = answerers(census_, roster).size();
+  if (live_voters(roster, all_devices(roster)) < inside + roster.quorum() &&
+      all_devices(roster).size() <= 2 * own)
+    return;
   tell("Asking again, beyond this device's group.");
   const CensusReport all = device_->census(mine, calendar_now(), RunningDevice::Among::all);
   const std::size_t reached = live_voters(roster, answerers(all, roster));
-  if (reached < inside + roster.quorum()) return;
+  if (reached < inside + roster.quorum()) {
+    const std::size_t others = std::max(answerers(all, roster).size(), own) - own;
+    if (others <= own) return;
+    const std::string what = fmt::format(
+        "{} devices answer from outside this device's group of {}, and an era begun here gives them no time",
+        others, own);
+    if (others <= 2 * own) return warn(what);
+    throw NotProven("nothing is signed, as " + what +
+                    ". Use a --device among them, or name the new voters with --alive");
+  }
   throw NotProven(fmt::format(
       "nothing is signed, as {} voters answer from outside this device's group, and a quorum is {}. An era "
       "begun here would take their time away. Use a --device among them, or name the new voters with --alive",
@@ -163,7 +175,14 @@ std::optional<std::uint32_t> Seating::era_to_set_aside(const Roster& roster, Tru
 // To drop it instead would fork the mine, if any device has taken it after all.
 RosterPtr Seating::with_era_set_aside(const Roster& roster, std::uint32_t version, TrueTime date,
                                       std::span<const DeviceId> voters) const {
-  const RosterPtr before = roster.at_version(version - 1);
+  // An era that a merge began goes with the updates that carry the merged branch.
+  std::uint32_t last_kept = version - 1;
+  for (; last_kept > roster_format::kFirstVersion; --last_kept) {
+    if (Reader in(roster.section(last_kept));
+        roster_format::read_update(in).value.change != roster_format::Change::carry)
+      break;
+  }
+  const RosterPtr before = roster.at_version(last_kept);
   const std::string era = fmt::format("era {}, which is dated {},", roster.at_version(version)->era().number,
                                       zone().format(roster.at_version(version)->era().date.ns));
   if (before->signer() != roster.signer()) {
