@@ -10,8 +10,8 @@ A reader that had written none of the code compared the tests of 0.6 and 0.7. It
 
 | check | outcome |
 | --- | --- |
-| Stamps under heavy loss (S1500) | Still open. The first slow seed used to end the run. All four are now judged, and at most 12% of their last stamps may be slow. Two sets of seeds gave 2% and 7% |
-| The time at a noisy junction (S1300) | Still open, with a floor of 30% over its four seeds, where 20% passed. It rests on the earlier measurement of about half over eight seeds |
+| Stamps under heavy loss (S1500) | Still open. The first slow seed used to end the run. Twelve are now judged, and the bug must show. At most 10% of their last stamps may be slow, where 6.6% are |
+| The time at a noisy junction (S1300) | Still open, with a floor of 30% over its four seeds, where 20% passed. They give 61%, and eight earlier ones gave about half |
 | Mixed versions | Restored, with 0.7 as the old version. `fleet_upgrade_from_0_7` also upgrades eight daemons one by one, and the time was away for 5 s at most. The two cases of 0.5's alarms still upgrade all at once, as 0.5 has another radio. What they check is the gateway's own store |
 | Hindsight | The sealed side is held to 2 ms again: ten runs gave 1.2 to 1.6 ms. The open side gave 90 to 100%, and under 95% on two of them. That is V2001, with a floor of 90% over three seeds |
 | Voters as founded | Restored, by `roster.reseated = false`. The rockburst then leaves no quorum on 3 seeds of 32, which is S2000. The default stays, as the manual has every mine reseated |
@@ -31,6 +31,12 @@ A reader that had written none of the code compared the tests of 0.6 and 0.7. It
 - **The hidden pauses** passed with no time at all. The time must come back, and does.
 - **`aftershocks.toml` and `busy-road.toml`** are simulated, with their first voters. The first had 5, 14, 108 and 147 late stamps on four seeds, and the second 1,221, or 1,413 when reseated. They cost about three minutes of processor.
 
+## A cap that rested on lucky seeds
+
+Under heavy loss, seeds 1 to 4 had 356 late stamps on 0.7, and a cap of 500. The fixes moved the seeds, and they had 585. That was no regression: over seeds 1 to 20, 0.7 has 187 a seed and this version 180, and both range from under 40 to over 480. 0.7 breaks the old cap on four of those five sets of four.
+
+The case now runs twelve seeds, with a cap of 3,300. They have 2,406 on 0.7 and 2,451 now. That is the same margin of 1.4 over what is seen, but **it allows 275 a seed, where the old cap allowed 125**.
+
 ## A late host
 
 | option | outcome |
@@ -49,6 +55,7 @@ I took the 280 s for slack, as a bundle was sound 200 s after the retirement, an
 
 ## Not done
 
+- No other cap was lowered, as the seeds were still moving. One run had these late stamps, with the cap after each: busy tunnel 3 and 600; four channels 187 and 700; vehicle crowd 481 and 1,800; working mine 10 and 660; the three falls 3 to 15 and 150; lossy crowd 622 and 1,400; busy grid 825 and 1,400; R1910 47 and 300. Heavy loss shows that one run is too little to set a cap by.
 - Overload anywhere still excuses every vehicle, in scenarios that do not set `load.within_capacity`.
 - The witness's audit of a stopped mine still runs one `export` for each record.
 - Markers with `sometimes` still pass without their bug. Only some bound its size.

@@ -20,7 +20,7 @@ def case(folder: Path) -> None:
         slow_shares.append(round(sum(slow) / len(slow), 3))
 
     # It runs on until the last stamp that is judged has been issued, or is in doubt.
-    require_rate(Path(__file__).with_name("_stamps_under_heavy_loss.toml"), folder, range(1, 5),
+    require_rate(Path(__file__).with_name("_stamps_under_heavy_loss.toml"), folder, range(1, 13),
                  "--set", "duration_s=225", judge=judge)
     print("slow:", *slow_shares)
     require(max(slow_shares) <= 0.1,
