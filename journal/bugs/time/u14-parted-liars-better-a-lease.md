@@ -16,6 +16,8 @@ The lab's liar `pull_members_apart` was written first, and broke no promise in 1
 | End the lease on one member's word | One liar could put the mine in holdover |
 | Go by the members that ask to leave | In a split of one and three, neither sound member does |
 
+At first a member said so after 10 s, and restated its line again when it heard the other. On the jammed air of the sweep's seed 105 that came and went many times, and the mine ended in holdover. It now waits 15 s, and takes it back only with its next line.
+
 **Cost.** A byte in those members' lines, and one more restatement. Until such a datum is replaced, one liar in it can widen the group.
 
 **Test.** `LeaseOfThree.TwoLiarsInAPartedDatum*`, `LeaseOfThree.ThoseWhomTwoLiars*`, and `suspects/parted_liars_tell_different_lines.py`, which passed before too.
