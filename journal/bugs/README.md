@@ -193,6 +193,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [H317: A replaced authority key could take a newcomer](operating/h317-replaced-authority-takes-a-newcomer.md)
 - [H449: A new mirror takes the mine of whoever answers](operating/h449-new-mirror-takes-any-mine.md)
 - [H450: A copy of the authority's key could replace the spare](operating/h450-thief-replaces-the-spare.md)
+- [Holes in the new guards on disks and eras](operating/holes-in-the-new-guards.md)
 - [In a crowd, a dead device was only late](operating/dead-in-a-crowd-was-late.md)
 - [Naming two zones narrowed a GO to neither](operating/two-zones-narrowed-a-go.md)
 - [O1: GO for a blast that must not be](operating/o1-false-go.md)
@@ -320,6 +321,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A short cross-cut put no survey in doubt](records/short-crosscut.md)
 - [A small disk was kept full of archived stamps](records/small-disk-is-kept-full.md)
 - [A small mine did not report stamps that one archive had](records/small-mine-trusts-one-archive.md)
+- [A sound holder's receipts failed for hours](records/a-holders-receipts-failed-for-hours.md)
 - [A stalled disk had retries stamped again](records/stall-has-retries-stamped-again.md)
 - [A stamp between a start and a fall could not be traced](records/stamp-between-a-start-and-a-fall.md)
 - [A stamp of one receipt stayed exposed in both archives](records/thin-stamp-in-both-archives-stays-exposed.md)
@@ -353,6 +355,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Holders that kept pausing held a lost issuer's alarm up](records/pausing-holders-hold-an-alarm-up.md)
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
+- [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
 - [Mount tables were misread](records/mount-tables-were-misread.md)
 - [Nothing proved who sent a request](records/nothing-proves-who-sent-a-request.md)
