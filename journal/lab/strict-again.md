@@ -35,7 +35,19 @@ A reader that had written none of the code compared the tests of 0.6 and 0.7. It
 
 Under heavy loss, seeds 1 to 4 had 356 late stamps on 0.7, and a cap of 500. The fixes moved the seeds, and they had 585. That was no regression: over seeds 1 to 20, 0.7 has 187 a seed and this version 180, and both range from under 40 to over 480. 0.7 breaks the old cap on four of those five sets of four.
 
-The case now runs twelve seeds, with a cap of 3,300. They have 2,406 on 0.7 and 2,451 now. That is the same margin of 1.4 over what is seen, but **it allows 275 a seed, where the old cap allowed 125**.
+The case now runs twelve seeds, with a cap of 2,700. They have 2,406 on 0.7 and 2,451 now. **That allows 225 a seed, where the old cap allowed 125.**
+
+## A lost record that rested on a lucky seed
+
+The fall near a busy gateway had to take no old stamp on seed 1. Once batteries checked their far holders every two minutes, it took one, which was 61 s old. The first three seeds all lost some, so it looked like a regression.
+
+| over seeds 1 to 40 | seeds with a loss | old stamps lost | late stamps |
+| --- | --- | --- | --- |
+| 0.7 | 4 | 135 | 3,223 |
+| with the checks | 5 | 132 | 3,191 |
+| without them, and before a later change to the time | 9 | 126 | 3,126 |
+
+Seed 18 alone has 95 to 125 of each total. Without the checks seed 1 passes, but only by luck, and a far holder that has lost its disk counts for a quarter of an hour again. So the checks stay. The case now runs seeds 1 to 12, of which three may lose ten stamps in all. Version 0.7 loses three on one of those, and this version six on three. **That allows a loss where the old case allowed none.** It is surer to catch a change that makes losses common. The cap on late stamps is still 150 a seed.
 
 ## A late host
 
