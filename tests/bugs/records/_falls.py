@@ -1,9 +1,23 @@
 """What a fall may take: only the stamps of its last minute."""
 
+import json
 from collections.abc import Collection
 from pathlib import Path
 
 from rig import Simulation, require, rows
+
+
+def require_only_the_fall_to_blame(folder: Path) -> None:
+    """A backlog explains only the loss of a stamp that never got clear, with all three of its copies under the fall."""
+    run = json.loads((folder / "run.json").read_text())
+    buried = {device for event in run["events"] if event["action"] == "kill" for device in event["devices"]}
+    stamps = {row["id"]: row for row in rows(folder / "stamps.csv")}
+    for loss in run["losses"]:
+        stamp = stamps[loss["id"]]
+        disks = {int(stamp["device"]), *loss["holders"]}
+        got_away = stamp["archived_ns"] or stamp["clear_ns"]
+        require(disks <= buried and len(disks) >= 3 and not got_away and not loss["erasers"],
+                f"no backlog explains the loss of {loss}, of {stamp}")
 
 
 def old_stamps_lost(scenario: str, fall_s: int, folder: Path, *more: object, may_break: Collection[str] = ()) -> int:
@@ -14,6 +28,8 @@ def old_stamps_lost(scenario: str, fall_s: int, folder: Path, *more: object, may
     lost = sum(row["recovered"] == "0" for row in old)
     told = sum(each["count"] for each in run.report["broken"] if each["kind"] == "lost_record")
     require(told <= lost or not may_break, f"{told} records are lost, of which only {lost} were old")
+    if may_break:
+        require_only_the_fall_to_blame(folder)
     return lost
 
 
