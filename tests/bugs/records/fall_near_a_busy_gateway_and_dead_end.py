@@ -1,20 +1,9 @@
-"""A fall near a busy gateway seldom takes more than the stamps of its last minute, even at a dead end.
+"""A fall near a busy gateway takes only the stamps of its last minute, even at a dead end."""
 
-What it does take is R5, on about one seed in nine.
-"""
-
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from _falls import old_stamps_lost
-from rig import require
+from _falls import require_only_the_last_minute_lost
 
 
 def case(folder: Path) -> None:
-    def lost_on(seed: int) -> int:
-        return old_stamps_lost("_busy_gateway_and_dead_end.toml", 500, folder / str(seed), "--seed", seed,
-                               "--set", "load.stamps_per_s=6", may_break=["lost_record"])
-
-    with ThreadPoolExecutor(2) as pool:
-        lost = [*pool.map(lost_on, range(1, 13))]
-    require(sum(map(bool, lost)) <= 3 and sum(lost) <= 10, f"stamps that were over a minute old are lost: {lost}")
+    require_only_the_last_minute_lost("_busy_gateway_and_dead_end.toml", 500, folder, "--set", "load.stamps_per_s=6")
