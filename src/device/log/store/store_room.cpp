@@ -37,10 +37,11 @@ void StoreRoom::note_new(DeviceId issuer, std::uint64_t bytes) {
     usage_[issuer].*field += bytes;
     if (issuer != context_.self()) lent_.*field += bytes;
   }
-  if (issuer != context_.self() && is_crowded_out()) squeezed_in_[issuer] += bytes;
+  if (issuer != context_.self() && was_crowded_out_) squeezed_in_[issuer] += bytes;
 }
 
 void StoreRoom::run() {
+  was_crowded_out_ = is_crowded_out();
   if (!squeezed_in_.empty() && !has_less_free_than(for_own_stamps())) squeezed_in_.clear();
   if (context_.now - lately_from_ < kRateSpan) return;
   counted_from_ = std::exchange(lately_from_, context_.now);

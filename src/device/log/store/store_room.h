@@ -72,6 +72,8 @@ class StoreRoom {
   std::map<DeviceId, Usage> usage_;
   Usage lent_;
   std::map<DeviceId, std::uint64_t> squeezed_in_;  ///< The bytes of each issuer's since it `is_crowded_out`.
+  /// As of the last run. `note_new` cannot ask, as the log that grows is counted out meanwhile.
+  bool was_crowded_out_ = false;
   Uptime counted_from_ = context_.now;
   Uptime lately_from_ = context_.now;
 };
