@@ -179,8 +179,10 @@ void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, 
 }
 
 void Census::take_part(const Roster& roster, Uptime now) {
-  takes_part_ =
-      !is_of_one_group(number_) || (group_ && ending_for(*group_) == static_cast<std::uint32_t>(number_));
+  const auto is_called = [&](const GroupId& group) {
+    return ending_for(group) == static_cast<std::uint32_t>(number_);
+  };
+  takes_part_ = !is_of_one_group(number_) || (group_ && (is_called(*group_) || is_called(parent_)));
   if (!takes_part_) {
     answer_at_ = now < ends_ ? now + kSecond : Uptime::never();
     return;

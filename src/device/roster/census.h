@@ -45,7 +45,11 @@ class Census {
 
   /// The body of a `MessageKind::roster` message, untrusted. True for a new call.
   bool on_message(ByteView body, const Roster& roster, Uptime now, bool from_outsider = false);
-  void set_group(const std::optional<GroupId>& followed) { group_ = followed; }
+  /// Through a hand-over, answers still name the `parent` of the group that is followed, and so do calls.
+  void set_group(const std::optional<GroupId>& followed, const GroupId& parent = 0) {
+    group_ = followed;
+    parent_ = parent;
+  }
   /// A neighbour has an older roster, in which the call's signer may be unknown. It is called again.
   void on_neighbour_behind(const Roster& roster, Uptime now);
   /// Appends whatever is due to `out`. Only a device that `is_able` to vote answers.
@@ -85,6 +89,7 @@ class Census {
   std::optional<PublicKey> signer_;  ///< Of that call.
   std::vector<DeviceId> named_;      ///< In it.
   std::optional<GroupId> group_;
+  GroupId parent_;
   bool takes_part_ = false;
   Uptime remind_at_;
   std::vector<Item> items_;  ///< The call, then at most three times `kMaxVoters` answers, by ticket.

@@ -46,7 +46,9 @@ class Membership {
 
   /// A device that cannot save a pledge cannot vote, and so answers no census.
   void set_able_to_vote(bool able) { able_to_vote_ = able; }
-  void set_group(const std::optional<GroupId>& followed) { census_.set_group(followed); }
+  void set_group(const std::optional<GroupId>& followed, const GroupId& parent = 0) {
+    census_.set_group(followed, parent);
+  }
 
   /// The first version of which it has lately been shown another signed update than it holds.
   [[nodiscard]] std::optional<std::uint32_t> fork() const;
