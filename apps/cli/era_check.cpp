@@ -43,7 +43,7 @@ std::optional<EraAhead> judge(std::uint32_t version, TrueTime date, const fs::pa
   }
   if (const Nanos lead = date - calendar_now(); lead >= RunningDevice::kLeap)
     return EraAhead{version, lead, "this host's date, and the device has no time to check it by"};
-  if (held == nullptr) return std::nullopt;
+  if (held == nullptr || !exists(folder / kStoreFile)) return std::nullopt;  // It has never known a time.
   // The host's date may be as wrong as the authority's, so it can only speak against an era.
   const Nanos known = std::max(held->era().date.ns, time_saved_in(folder, *held).value_or(0));
   if (date.ns - known < RunningDevice::kLeap) return std::nullopt;

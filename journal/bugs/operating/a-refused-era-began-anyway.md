@@ -24,6 +24,6 @@ For U17, the first plan was to want `--era-ahead` whenever the device has no tim
 
 **Cost.** An era that was signed away from the mine needs `--era-ahead` on a device that has been without a time for about a minute, as after a blackout. The changes after a refused era are in the file twice.
 
-**Limits.** A folder with no roster yet has only the host's date to go by. An era that a replaced key signed cannot be set aside: `new-era` says so, and `install` goes on refusing it.
+**Limits.** A folder with no roster or no store yet has only the host's date to go by: the first rule refused a sound era on a wiped device. An era that a replaced key signed cannot be set aside: `new-era` says so, and `install` goes on refusing it.
 
 **Test.** `fleet/other_commands_install_a_refused_era.py`, `fleet/refused_era_begins_on_the_way_to_the_right_one.py`.
