@@ -133,6 +133,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A bad page that only writes meet stopped every commit](operating/bad-page-stopped-every-commit.md)
 - [A broken clock stopped its neighbours' blast](operating/broken-clock-stopped-a-blast.md)
 - [A cable that reorders hid alarms from gateways](operating/a-cable-that-reorders-hid-alarms.md)
+- [A census in a hand-over found nobody](operating/a-census-in-a-hand-over-found-nobody.md)
 - [A clone that shared no neighbour got a GO](operating/a-far-clone-got-a-go.md)
 - [A comma too many shifts a row of the list](operating/extra-comma-shifts-a-row.md)
 - [A device that refused stamps got a GO](operating/go-while-refusing-stamps.md)
@@ -327,6 +328,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A stamp of one receipt stayed exposed in both archives](records/thin-stamp-in-both-archives-stays-exposed.md)
 - [A start on a bad disk stranded an alarm](records/bad-disk-at-a-start.md)
 - [A storm left a vehicle's stamps a copy short](records/storm-leaves-a-vehicles-stamps-short.md)
+- [A stuck neighbour's alarms were never counted](records/a-stuck-neighbours-alarms-were-never-counted.md)
 - [A trial took the place of a mirror of 0.5](records/trial-took-an-old-mirrors-place.md)
 - [A vehicle counted copies that were erased](records/vehicle-counts-erased-copies.md)
 - [A vehicle's second holder slept through its turn](records/second-holder-sleeps-through-its-turn.md)

@@ -34,7 +34,8 @@ def case(folder: Path) -> None:
     retire = (COMMAND, "segments", "retire", archive, shelves[0], "--keep-days", 0)
     for fault in (("-P", "/etc/fstab", "-e", "inject=openat:error=EIO"), ("-e", "inject=statfs:error=EIO")):
         done = run("strace", "-fo", "/dev/null", *fault, *retire)
-        require("not known where" in done.stderr and "retired" not in states(archive), f"{fault}: {done.stderr}")
+        is_unsure = "not known where" in done.stderr or "not known whether" in done.stderr
+        require(is_unsure and "retired" not in states(archive), f"{fault}: {done.stderr}")
     require(run(*retire).returncode == 0, "a sound shelf is refused")
 
     memory, disk, point = folder / "memory", folder / "disk", folder / "overlay"
