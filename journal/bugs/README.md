@@ -48,6 +48,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A storm dated a new era too late](lab/a-storm-dates-an-era-late.md)
 - [A storm took a clock's rate across a restart](lab/a-storm-takes-a-rate-across-a-restart.md)
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
+- [Survey feet were planned as metres](lab/survey-feet-were-planned-as-metres.md)
 - [The planner misread ordinary drawings, and exited 0](lab/planner-misreads-drawings.md)
 - [U43: An emulated gateway did not show its earlier alarms again](lab/an-emulated-gateway-forgot-its-alarms.md)
 - [X1: mines with channels did not have to mend](lab/x1-mines-with-channels-need-not-mend.md)
