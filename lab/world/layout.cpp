@@ -20,6 +20,42 @@ constexpr double kJustBefore = 1e-4;
 constexpr double kMaxFixedDevices = 500'000;
 constexpr std::size_t kMaxTunnels = 20'000;
 
+void check_devices(const std::vector<double>& devices_at_m, bool is_dead_end, double length_m,
+                   double spacing_m) {
+  constexpr double kLeastGapM = 0.1;
+  constexpr double kSlackM = 0.01;
+  if (is_dead_end && (devices_at_m.empty() || devices_at_m.back() != length_m))
+    throw BadInput(fmt::format("devices_at_m must end with {}, as a dead end has a device", length_m));
+  double last_m = 0;
+  for (std::size_t next = 0; next < devices_at_m.size() + (is_dead_end ? 0 : 1); ++next) {
+    const double metres = next < devices_at_m.size() ? devices_at_m[next] : length_m;
+    if (!(metres - last_m >= kLeastGapM - kSlackM && metres - last_m <= spacing_m + kSlackM)) {
+      throw BadInput(
+          fmt::format("devices_at_m leaves a gap from {} to {} m, but gaps are from {} m to spacing_m = {}",
+                      last_m, metres, kLeastGapM, spacing_m));
+    }
+    last_m = metres;
+  }
+}
+
+/// Of the device that is `step` from the tunnel's mouth.
+double metres_of(const Tunnel& tunnel, DeviceNumber step, double spacing_m) {
+  return step == 0 || tunnel.devices_at_m.empty() ? step * spacing_m : tunnel.devices_at_m[step - 1];
+}
+
+/// The first and last step of a device between two places.
+std::pair<DeviceNumber, DeviceNumber> steps_between(const Tunnel& tunnel, double low_m, double high_m,
+                                                    double spacing_m) {
+  const std::vector<double>& at_m = tunnel.devices_at_m;
+  if (at_m.empty()) {
+    return {static_cast<DeviceNumber>(std::max(std::ceil(low_m / spacing_m), 0.0)),
+            std::min(static_cast<DeviceNumber>(std::floor(high_m / spacing_m)), tunnel.devices)};
+  }
+  return {
+      low_m <= 0 ? 0 : static_cast<DeviceNumber>(std::ranges::lower_bound(at_m, low_m) - at_m.begin()) + 1,
+      static_cast<DeviceNumber>(std::ranges::upper_bound(at_m, high_m) - at_m.begin())};
+}
+
 }  // namespace
 
 std::optional<double> Stretch::distance_to(Place place) const {
@@ -63,7 +99,15 @@ Place Layout::parse_place(std::string_view text) const {
 
 Place Layout::on_grid(std::string_view text) {
   const Place place = parse_place(text);
-  const double metres = std::round(place.metres / spacing_m_) * spacing_m_;
+  double metres = std::round(place.metres / spacing_m_) * spacing_m_;
+  if (!tunnels_.empty() &&
+      (tunnels_[place.tunnel].devices == 0 || !tunnels_[place.tunnel].devices_at_m.empty())) {
+    const Tunnel& tunnel = tunnels_[place.tunnel];
+    const auto next = std::ranges::lower_bound(tunnel.devices_at_m, place.metres);
+    const double before = next == tunnel.devices_at_m.begin() ? 0 : *std::prev(next);
+    const double after = next == tunnel.devices_at_m.end() ? tunnel.length_m : *next;
+    metres = place.metres - before < after - place.metres ? before : after;
+  }
   moved_m_ = std::max(moved_m_, std::abs(metres - place.metres));
   return {place.tunnel, metres};
 }
@@ -79,7 +123,8 @@ std::uint32_t Layout::junction_at(Place place) {
   return junction;
 }
 
-void Layout::add_tunnel(std::string_view name, std::string_view from, std::string_view to, double length_m) {
+void Layout::add_tunnel(std::string_view name, std::string_view from, std::string_view to, double length_m,
+                        std::optional<std::vector<double>> devices_at_m) {
   if (name.empty() || name == "portal" || name.find('@') != std::string_view::npos) {
     throw BadInput(fmt::format("a tunnel cannot be called '{}'", name));
   }
@@ -87,13 +132,18 @@ void Layout::add_tunnel(std::string_view name, std::string_view from, std::strin
     throw BadInput(fmt::format("there is already a tunnel '{}'", name));
   }
   if (!(length_m > 0)) throw BadInput(fmt::format("length_m = {} is not positive", length_m));
-  const double steps = std::max(1.0, std::round(length_m / spacing_m_));
+  if (devices_at_m) check_devices(*devices_at_m, to.empty(), length_m, spacing_m_);
+  const double steps = devices_at_m ? static_cast<double>(devices_at_m->size() + (to.empty() ? 0 : 1))
+                                    : std::max(1.0, std::round(length_m / spacing_m_));
   if (steps + fixed_devices_ > kMaxFixedDevices || tunnels_.size() >= kMaxTunnels) {
     throw BadInput(
         fmt::format("a layout may have {} devices and {} tunnels at most", kMaxFixedDevices, kMaxTunnels));
   }
-  Tunnel tunnel{
-      .name = std::string(name), .from = on_grid(from), .length_m = steps * spacing_m_, .given_m = length_m};
+  Tunnel tunnel{.name = std::string(name),
+                .from = on_grid(from),
+                .length_m = devices_at_m ? length_m : steps * spacing_m_,
+                .given_m = length_m,
+                .devices_at_m = std::move(devices_at_m).value_or(std::vector<double>())};
   moved_m_ = std::max(moved_m_, std::abs(tunnel.length_m - length_m));
   if (!to.empty()) tunnel.to = on_grid(to);
   tunnel.first_device = fixed_devices_;
@@ -120,7 +170,7 @@ Place Layout::place_of(DeviceNumber fixed_device) const {
   });
   ensure(tunnel != tunnels_.end(), "a fixed device is in the layout");
   return {static_cast<std::uint32_t>(tunnel - tunnels_.begin()),
-          (fixed_device - tunnel->first_device + 1) * spacing_m_};
+          metres_of(*tunnel, fixed_device - tunnel->first_device + 1, spacing_m_)};
 }
 
 Place Layout::blockage_at(Place place) {
@@ -201,13 +251,12 @@ std::vector<Nearby> Layout::devices_in(const Reach& reach) const {
   std::vector<Nearby> found;
   for (const Stretch& stretch : reach) {
     const Tunnel& tunnel = tunnels_[stretch.tunnel];
-    const double low = std::ceil((std::min(stretch.from_m, stretch.to_m) - kRounding) / spacing_m_);
-    const double high = std::floor((std::max(stretch.from_m, stretch.to_m) + kRounding) / spacing_m_);
-    const DeviceNumber last = std::min(static_cast<DeviceNumber>(high), tunnel.devices);
-    for (auto step = static_cast<DeviceNumber>(std::max(low, 0.0)); step <= last; ++step) {
+    const auto [first, last] = steps_between(tunnel, std::min(stretch.from_m, stretch.to_m) - kRounding,
+                                             std::max(stretch.from_m, stretch.to_m) + kRounding, spacing_m_);
+    for (DeviceNumber step = first; step <= last; ++step) {
       if (step == 0 && stretch.tunnel != 0) continue;  // That device belongs to another tunnel.
       found.push_back({tunnel.first_device + step - 1,
-                       stretch.distance_m + std::abs(step * spacing_m_ - stretch.from_m)});
+                       stretch.distance_m + std::abs(metres_of(tunnel, step, spacing_m_) - stretch.from_m)});
     }
   }
   std::sort(found.begin(), found.end(), [](const Nearby& a, const Nearby& b) {

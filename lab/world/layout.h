@@ -1,4 +1,4 @@
-// The tunnels of a mine and the places of its fixed devices. Its size grows with tunnels, not with devices.
+// The tunnels of a mine and the places of its fixed devices. Evenly spaced devices take no memory.
 #pragma once
 
 #include <cstdint>
@@ -25,8 +25,9 @@ struct Tunnel {
   std::optional<Place> to;
   double length_m = 0;            ///< On the grid of devices,
   double given_m = 0;             ///< and as the file has it.
-  DeviceNumber first_device = 0;  ///< The one at `spacing_m`.
+  DeviceNumber first_device = 0;  ///< The first beyond `from`.
   DeviceNumber devices = 0;
+  std::vector<double> devices_at_m;  ///< Empty if they are on the grid.
 };
 
 struct Nearby {
@@ -59,8 +60,9 @@ class Layout {
   explicit Layout(double spacing_m) : spacing_m_(spacing_m) {}
 
   /// Appends a row of the layout file; `to` is empty for a dead end. Its length and junctions are moved to
-  /// the nearest device. Throws BadInput.
-  void add_tunnel(std::string_view name, std::string_view from, std::string_view to, double length_m);
+  /// the nearest device. With `devices_at_m`, it keeps its length. Throws BadInput.
+  void add_tunnel(std::string_view name, std::string_view from, std::string_view to, double length_m,
+                  std::optional<std::vector<double>> devices_at_m = std::nullopt);
 
   [[nodiscard]] const std::vector<Tunnel>& tunnels() const { return tunnels_; }
   [[nodiscard]] double spacing_m() const { return spacing_m_; }

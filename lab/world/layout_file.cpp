@@ -19,6 +19,7 @@ constexpr std::array<std::string_view, 4> kColumns{"tunnel", "from", "to", "leng
 struct Header {
   std::size_t width = 0;
   std::array<std::size_t, kColumns.size()> columns{};
+  std::optional<std::size_t> devices_at_m;
 };
 
 std::optional<Header> header_in(std::vector<std::string> cells) {
@@ -37,7 +38,24 @@ std::optional<Header> header_in(std::vector<std::string> cells) {
       throw BadInput(fmt::format("two columns are called {}", *cell));
     header.columns.at(i) = static_cast<std::size_t>(cell - cells.begin());
   }
+  if (const auto cell = std::ranges::find(cells, "devices_at_m"); cell != cells.end())
+    header.devices_at_m = static_cast<std::size_t>(cell - cells.begin());
   return header;
+}
+
+/// Numbers with spaces between them, or `none`. Absent for an empty cell.
+std::optional<std::vector<double>> read_devices(std::string_view cell) {
+  if (cell.empty()) return std::nullopt;
+  std::vector<double> metres;
+  for (std::string_view rest = cell == "none" ? "" : cell; !rest.empty();) {
+    const std::string_view word = rest.substr(0, rest.find(' '));
+    const std::optional<double> number = parse_number<double>(word);
+    if (!number)
+      throw BadInput(fmt::format("devices_at_m has '{}', which is not a plain number such as 27.5", word));
+    metres.push_back(*number);
+    rest = trimmed(rest.substr(word.size()));
+  }
+  return metres;
 }
 
 void add_row(Layout& layout, const Header& header, std::vector<std::string> cells) {
@@ -50,7 +68,8 @@ void add_row(Layout& layout, const Header& header, std::vector<std::string> cell
   if (!std::isfinite(metres)) {
     throw BadInput(fmt::format("length_m is '{}', which is not a plain number such as 2700", length));
   }
-  layout.add_tunnel(cells[header.columns[0]], cells[header.columns[1]], cells[header.columns[2]], metres);
+  layout.add_tunnel(cells[header.columns[0]], cells[header.columns[1]], cells[header.columns[2]], metres,
+                    header.devices_at_m ? read_devices(cells[*header.devices_at_m]) : std::nullopt);
 }
 
 /// Absent if no row is a header with this separator.
