@@ -58,8 +58,7 @@ Design design_from_drawing(const PlanArguments& arguments, bool is_dxf) {
     sensors =
         read_file(arguments.sensors, [&](std::string_view text) { return read_sensors(text, drawing); });
   Design design = design_mine(network, sensors, arguments.demand);
-  design.notes.insert(design.notes.begin(), fmt::format("The tunnels are {:.0f} m long in all. Sensors: {}.",
-                                                        network.length_m, sensors.size()));
+  design.notes.push_back(fmt::format("Sensors: {}.", sensors.size()));
   return design;
 }
 

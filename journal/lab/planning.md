@@ -65,4 +65,6 @@ So the entities, bulges and extrusions are this project's code. Dime copies numb
 
 ## Lengths in a layout
 
+**Status:** replaced for plans, whose layouts now [place each device](joining-lines.md#true-distances).
+
 The lab's devices lie on a grid. Giving each tunnel its own spacing would have changed every distance in the simulator. A length or junction now goes to the nearest device, and `layout` says how far. A plan rounds each run up instead, so that no link of its scenario is missing from the mine.

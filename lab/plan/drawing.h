@@ -27,7 +27,7 @@ struct Sensor {
   double stamps_per_s = 0;
 };
 
-/// With no `layers`, it reads them all. `unit_m` overrides the file's.
+/// With no `layers`, it reads all that are shown. `unit_m` overrides the file's.
 Drawing read_dxf(std::string_view text, std::optional<double> unit_m, const std::vector<std::string>& layers);
 /// CSV with the columns `tunnel`, `x`, `y` and perhaps `z`.
 Drawing read_survey_points(std::string_view text, double unit_m);
@@ -39,15 +39,24 @@ bool is_flat(const Drawing& drawing);
 /// As in `(120.5, 40, -300)`, in the drawing's unit.
 std::string point_text(const Point& point, const Drawing& drawing);
 
-/// A line, measured along its length.
+/// Points that are nearer than this are one.
+inline constexpr double kSamePointM = 1e-3;
+
+/// A way along drawn lines, measured along its length.
 class Path {
  public:
   Path() = default;
-  explicit Path(const std::vector<Point>& points);
+  explicit Path(const std::vector<Point>& points, std::size_t line = 0);
 
-  void extend(const Point& point);
+  /// `line` is the number of the drawn line that leads there.
+  void extend(const Point& point, std::size_t line);
+  /// Returns the metres that closing a gap between the two has added.
+  double append(const Path& more);
   [[nodiscard]] const std::vector<Point>& points() const { return points_; }
   [[nodiscard]] double metres_to(std::size_t point) const { return metres_[point]; }
+  [[nodiscard]] std::size_t line_to(std::size_t point) const { return lines_[point]; }
+  [[nodiscard]] std::size_t first_line() const { return lines_[lines_.size() > 1 ? 1 : 0]; }
+  [[nodiscard]] std::size_t last_line() const { return lines_.back(); }
   [[nodiscard]] double length_m() const { return metres_.back(); }
   [[nodiscard]] Point at(double metres) const;
   [[nodiscard]] Path between(double from_m, double to_m) const;
@@ -56,7 +65,12 @@ class Path {
  private:
   std::vector<Point> points_;
   std::vector<double> metres_;
+  std::vector<std::size_t> lines_;
 };
+
+/// The drawing's lines, with those that only go on from each other's last point made one path, and
+/// cut where they turn back. Lines of no length are left out.
+std::vector<Path> paths_of(const Drawing& drawing);
 
 /// `share` of the way from one to the other.
 Point part_way(const Point& from, const Point& to, double share);

@@ -7,12 +7,17 @@
 #include <map>
 #include <memory>
 #include <numbers>
+#include <set>
 #include <utility>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "common/words/words.h"
+#include "device/roster/signed_roster.h"
 #include "host/provision/sheet.h"
 #include "lab/plan/drawing.h"
+#include "lab/plan/dxf_text.h"
+#include "lab/plan/omissions.h"
 
 namespace meshtime::planning {
 namespace {
@@ -151,11 +156,14 @@ std::vector<Point> points_of(std::vector<Vertex> vertices, bool closed) {
 
 class DxfReader {
  public:
-  explicit DxfReader(const std::vector<std::string>& layers) : layers_(layers) {}
+  explicit DxfReader(const std::vector<std::string>& layers) {
+    for (const std::string& layer : layers) chosen_.emplace(fold_case(layer), layer);
+  }
 
   void take(const Entity& entity) {
     if (entity.type == "SECTION") section_ = entity.text(2);
     if (entity.type == "SECTION" && section_ == "HEADER") read_header(entity);
+    if (section_ == "TABLES" && entity.type == "LAYER") read_layer(entity);
     if (section_ != "ENTITIES" || entity.type == "SECTION") return;
     if (polyline_ && entity.type == "VERTEX") {
       constexpr unsigned kSplineFrame = 16;
@@ -163,21 +171,26 @@ class DxfReader {
       return;
     }
     if (polyline_) end_polyline();
-    if (entity.type == "ENDSEC" || entity.type == "SEQEND" || entity.type == "VERTEX") return;
-    const bool on_paper = entity.number(67) == 1;
-    if (on_paper || !is_wanted(entity.text(8))) return;
+    // The last three are parts of the entity before them.
+    if (entity.type == "ENDSEC" || entity.type == "SEQEND" || entity.type == "VERTEX" ||
+        entity.type == "ATTRIB")
+      return;
+    if (const std::string reason = reason_to_skip(entity); !reason.empty()) return skip(entity, reason);
     take_drawn(entity);
   }
 
   Drawing finish(std::optional<double> unit_m) {
+    for (std::string& note : skipped_.notes()) drawing_.notes.push_back(std::move(note));
+    const auto refuse = [&](const std::string& cause) {
+      drawing_.notes.insert(drawing_.notes.begin(), cause);
+      throw BadInput(fmt::to_string(fmt::join(drawing_.notes, "\n")));
+    };
     if (drawing_.lines.empty()) {
-      throw BadInput(fmt::format("it has no LINE, ARC, LWPOLYLINE or POLYLINE{}, outside blocks",
-                                 layers_.empty() ? "" : " on those layers"));
+      refuse(fmt::format("it has no LINE, ARC, LWPOLYLINE or POLYLINE{}, outside blocks",
+                         chosen_.empty() ? " that is shown" : " on those layers"));
     }
-    for (const std::string& layer : layers_) {
-      if (std::ranges::none_of(drawing_.lines,
-                               [&](auto& line) { return as_keyword(line.name) == as_keyword(layer); }))
-        throw BadInput(fmt::format("no line is on the layer '{}'", layer));
+    for (const auto& [key, name] : chosen_) {
+      if (!with_lines_.contains(key)) refuse(fmt::format("no line is on the layer '{}'", name));
     }
     // By the values of $INSUNITS.
     const std::map<int, double> units{{1, 0.0254}, {2, 0.3048},  {4, 0.001}, {5, 0.01},          {6, 1},
@@ -191,24 +204,62 @@ class DxfReader {
     for (CentreLine& line : drawing_.lines) {
       for (Point& point : line.points) point = part_way({}, point, drawing_.unit_m);
     }
-    for (const auto& [type, count] : skipped_)
-      drawing_.notes.push_back(
-          fmt::format("Entities that are no lines were left out: {} of {}.", count, type));
     return std::move(drawing_);
   }
 
  private:
-  [[nodiscard]] bool is_wanted(const std::string& layer) const {
-    return layers_.empty() || std::ranges::any_of(layers_, [&](const std::string& each) {
-             return as_keyword(each) == as_keyword(layer);
-           });
+  struct Layer {
+    std::string name;
+    std::string key;  ///< The same in any letter case, as DXF's layers are.
+  };
+
+  /// The layer that a group of the entity names.
+  const Layer& layer_of(const Entity& entity, int code = 8) {
+    const std::string stored = entity.text(code);
+    if (const auto known = layers_.find(stored); known != layers_.end()) return known->second;
+    const std::string encoding = dxf_encoding(version_, code_page_);
+    std::optional<std::string> name = decode_dxf_text(stored, encoding);
+    if (!name) {
+      name.emplace();
+      for (const std::uint8_t byte : bytes_of(stored))
+        *name += byte < 0x80 ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+      if (drawing_.notes.empty()) {
+        drawing_.notes.push_back(fmt::format(
+            "Not all names of layers are {} text, as the header says, such as '{}': save the file "
+            "as DXF 2007 or later.",
+            printable(encoding), printable(*name)));
+      }
+    }
+    return layers_[stored] = {composed(*name), fold_case(*name)};
   }
 
   void read_header(const Entity& header) {
     for (std::size_t next = 1; next < header.groups.size(); ++next) {
-      if (header.groups[next - 1].value == "$INSUNITS")
-        units_ = static_cast<int>(std::clamp(header.groups[next].number(), -1.0, 1000.0));
+      const std::string& variable = header.groups[next - 1].value;
+      const Group& group = header.groups[next];
+      if (variable == "$INSUNITS") units_ = static_cast<int>(std::clamp(group.number(), -1.0, 1000.0));
+      if (variable == "$ACADVER") version_ = group.value;
+      if (variable == "$DWGCODEPAGE") code_page_ = group.value;
     }
+  }
+
+  void read_layer(const Entity& layer) {
+    constexpr unsigned kFrozen = 1;
+    if (layer.has_flag(kFrozen) || layer.number(62) < 0) hidden_.insert(layer_of(layer, 2).key);
+  }
+
+  /// Empty for an entity that is wanted.
+  std::string reason_to_skip(const Entity& entity) {
+    const std::string& key = layer_of(entity).key;
+    if (entity.number(67) == 1) return "in paper space";
+    if (!chosen_.empty() && !chosen_.contains(key)) return "on layers that --layer does not name";
+    if (chosen_.empty() && hidden_.contains(key))
+      return "on layers that are frozen or off, unless --layer names them";
+    return entity.number(60) == 1 ? "that are invisible" : "";
+  }
+
+  void skip(const Entity& entity, const std::string& reason) {
+    skipped_.add("entities " + reason, layer_of(entity).name, 1);
   }
 
   void take_drawn(const Entity& entity) {
@@ -217,7 +268,10 @@ class DxfReader {
       add(entity, {entity.point(10), entity.point(11)}, false);
     } else if (entity.type == "ARC") {
       const double from = entity.number(50) * std::numbers::pi / 180;
-      const double degrees = std::fmod(std::fmod(entity.number(51) - entity.number(50), 360) + 360, 360);
+      const double apart = entity.number(51) - entity.number(50);
+      // Angles that are a whole turn apart make a circle, and equal ones nothing.
+      const bool is_whole = std::abs(apart) > 180 && std::abs(std::remainder(apart, 360)) < 1e-9;
+      const double degrees = is_whole ? 360 : std::fmod(std::fmod(apart, 360) + 360, 360);
       const Point centre = entity.point(10);
       const double radius = entity.number(40);
       std::vector points{
@@ -241,11 +295,13 @@ class DxfReader {
                                            "polyline, or leave its layer out with --layer",
                                            entity.type)));
     } else if (entity.type == "POLYLINE") {
-      ++skipped_["meshes"];
+      skip(entity, "that are meshes");
+    } else if (entity.type == "INSERT") {
+      skip(entity, "that are blocks, which must be exploded to be read");
+    } else if (entity.type == "CIRCLE" || entity.type == "ELLIPSE" || entity.type == "MLINE") {
+      skip(entity, "of the type " + entity.type);
     } else {
-      ++skipped_[entity.type == "INSERT" || entity.type == "CIRCLE" || entity.type == "ELLIPSE"
-                     ? entity.type
-                     : "text and other kinds"];
+      skip(entity, "that are no lines, such as text");
     }
   }
 
@@ -262,22 +318,30 @@ class DxfReader {
   }
 
   void add(const Entity& entity, std::vector<Point> points, bool flat) {
-    if (points.size() < 2) return;
+    if (std::ranges::all_of(points, [&](const Point& point) { return distance_m(point, points[0]) < 1e-9; }))
+      return skip(entity, "of no length");
     if (flat) to_world(entity, points);
     points_ += points.size();
     if (points_ > kMaxDrawingPoints)
       throw BadInput(
           fmt::format("its lines have over {} points: choose layers with --layer", kMaxDrawingPoints));
-    drawing_.lines.push_back({entity.text(8), std::move(points)});
+    const Layer& layer = layer_of(entity);
+    with_lines_.insert(layer.key);
+    drawing_.lines.push_back({layer.name, std::move(points)});
   }
 
-  const std::vector<std::string>& layers_;
+  std::map<std::string, std::string> chosen_;  ///< By key, as are the next two.
+  std::set<std::string> hidden_;
+  std::set<std::string> with_lines_;
+  std::map<std::string, Layer> layers_;  ///< By the name as it is stored.
   std::string section_;
+  std::string version_;
+  std::string code_page_;
   int units_ = 0;
   std::optional<Entity> polyline_;
   std::vector<Vertex> vertices_;
   std::size_t points_ = 0;
-  std::map<std::string, std::size_t> skipped_;
+  Omissions skipped_{""};
   Drawing drawing_;
 };
 

@@ -1,10 +1,10 @@
 #include "lab/plan/meetings.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <queue>
+#include <utility>
 
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
@@ -13,10 +13,20 @@
 namespace meshtime::planning {
 namespace {
 
-/// Two tunnels' centre lines are further apart than this, or there is no rock between them.
-constexpr double kNearlyM = 4;
 constexpr std::size_t kMostPairs = 200'000'000;
-constexpr std::size_t kMostMeetings = 500'000;
+constexpr std::size_t kMostApproaches = 2'000'000;
+constexpr std::size_t kMostSteps = 30'000'000;
+
+[[noreturn]] void refuse_crowd() {
+  throw BadInput(
+      "too many lines lie close together to be centre lines: check --units, and choose layers with --layer");
+}
+
+/// Places that are so far apart, and at most this far by the lines, are near only because they are joined
+/// already. That allows for a fork of four degrees, but never for more than a walk round a small pillar.
+double short_walk_m(double apart_m) {
+  return kSamePointM + std::min(32 * apart_m, 4 * std::max(kNearlyM, apart_m));
+}
 
 double dot(const Point& from, const Point& to, const Point& other_from, const Point& other_to) {
   double sum = 0;
@@ -26,71 +36,70 @@ double dot(const Point& from, const Point& to, const Point& other_from, const Po
 }
 
 struct Segment {
-  Segment(const Path& path, std::size_t of_line, std::size_t end)
-      : line(of_line),
-        from(path.points()[end - 1]),
-        to(path.points()[end]),
-        from_m(path.metres_to(end - 1)),
-        length_m(path.metres_to(end) - from_m) {}
+  Segment(const Path& whole, std::size_t of_path, std::size_t to_point)
+      : path(of_path),
+        end(to_point),
+        from(whole.points()[end - 1]),
+        to(whole.points()[end]),
+        from_m(whole.metres_to(end - 1)),
+        length_m(whole.metres_to(end) - from_m) {}
 
+  [[nodiscard]] double share_beside(const Point& point) const {
+    return dot(from, to, from, point) / dot(from, to, from, to);
+  }
   [[nodiscard]] double share_nearest(const Point& point) const {
-    return std::clamp(dot(from, to, from, point) / (length_m * length_m), 0.0, 1.0);
+    return std::clamp(share_beside(point), 0.0, 1.0);
   }
   [[nodiscard]] Point at(double share) const { return part_way(from, to, share); }
-  [[nodiscard]] Mark mark(double share) const { return {line, from_m + share * length_m}; }
+  [[nodiscard]] Mark mark(double share) const { return {path, from_m + share * length_m}; }
   [[nodiscard]] double low(std::size_t axis) const { return std::min(from.at(axis), to.at(axis)); }
   [[nodiscard]] double high(std::size_t axis) const { return std::max(from.at(axis), to.at(axis)); }
+  /// Along a slant that few tunnels are square to.
+  [[nodiscard]] std::pair<double, double> swept() const {
+    constexpr Point kSlant{0.8, 0.48, 0.36};
+    return std::minmax({dot({}, kSlant, {}, from), dot({}, kSlant, {}, to)});
+  }
 
-  std::size_t line;
+  std::size_t path;
+  std::size_t end;
   Point from;
   Point to;
   double from_m;
   double length_m;
 };
 
+/// Finds every approach that may be a join or a miss.
 class Search {
  public:
   Search(const std::vector<Path>& paths, double join_m) : paths_(paths), join_m_(join_m) {}
 
-  /// Sweeps along x, and looks at the segments whose boxes come near each other.
-  void sweep() {
+  /// Looks at the segments whose boxes come near each other.
+  std::vector<Approach> sweep() {
     std::vector<Segment> segments;
-    for (std::size_t line = 0; line < paths_.size(); ++line) {
-      for (std::size_t end = 1; end < paths_[line].points().size(); ++end)
-        segments.emplace_back(paths_[line], line, end);
+    for (std::size_t path = 0; path < paths_.size(); ++path) {
+      for (std::size_t end = 1; end < paths_[path].points().size(); ++end)
+        segments.emplace_back(paths_[path], path, end);
     }
-    std::ranges::stable_sort(segments, {}, [](const Segment& each) { return each.low(0); });
+    std::ranges::stable_sort(segments, {}, &Segment::swept);
     const double near_m = std::max(kNearlyM, join_m_);
     std::size_t pairs = 0;
     for (auto one = segments.begin(); one != segments.end(); ++one) {
-      for (auto other = one + 1; other != segments.end() && other->low(0) <= one->high(0) + near_m; ++other) {
+      const double last = one->swept().second + near_m;
+      for (auto other = one + 1; other != segments.end() && other->swept().first <= last; ++other) {
         const auto apart = [&](std::size_t axis) {
           return std::max(one->low(axis) - other->high(axis), other->low(axis) - one->high(axis)) > near_m;
         };
-        if (!apart(1) && !apart(2)) compare(*one, *other);
-        if (++pairs > kMostPairs || meetings.size() > kMostMeetings)
-          throw BadInput(
-              "too many lines lie close together to be centre lines: check --units, and choose layers with "
-              "--layer");
+        if (!apart(0) && !apart(1) && !apart(2)) compare(*one, *other);
+        if (++pairs > kMostPairs || found_.size() > kMostApproaches) refuse_crowd();
       }
     }
+    return std::move(found_);
   }
-
-  struct Miss {
-    double apart_m = 0;
-    std::size_t line = 0;
-    Point end{};
-  };
-  std::vector<std::array<Mark, 2>> meetings;
-  /// The nearest line to each end that has one near, by the end's line and whether it is the last.
-  std::map<std::pair<std::size_t, bool>, Miss> nearest;
 
  private:
   void compare(const Segment& one, const Segment& other) {
-    for (const double share : {0.0, 1.0}) {
-      try_shares(one, share, other, other.share_nearest(one.at(share)));
-      try_shares(other, share, one, one.share_nearest(other.at(share)));
-    }
+    try_points(one, other);
+    try_points(other, one);
     const double along = dot(one.from, one.to, other.from, other.to);
     const double square = other.length_m * other.length_m;
     const double skew = one.length_m * one.length_m * square - along * along;
@@ -98,48 +107,113 @@ class Search {
     const double share = (dot(one.from, one.to, one.from, other.from) * square -
                           dot(other.from, other.to, one.from, other.from) * along) /
                          skew;
-    if (share > 0 && share < 1) try_shares(one, share, other, other.share_nearest(one.at(share)));
+    const double other_share = other.share_beside(one.at(share));
+    const auto is_on = [](double each) { return each > -1e-6 && each < 1 + 1e-6; };
+    if (is_on(share) && is_on(other_share))
+      try_shares(one, std::clamp(share, 0.0, 1.0), other, std::clamp(other_share, 0.0, 1.0), true);
   }
 
-  void try_shares(const Segment& one, double share, const Segment& other, double other_share) {
-    const double apart_m = distance_m(one.at(share), other.at(other_share));
-    const std::array marks{one.mark(share), other.mark(other_share)};
-    // A line is always near itself.
-    if (one.line == other.line &&
-        std::abs(marks[0].metres - marks[1].metres) < 4 * std::max(kNearlyM, join_m_))
+  /// Tries each point of a path once, and only against places that are nearer than those next to them.
+  void try_points(const Segment& one, const Segment& other) {
+    const Path& others = paths_[other.path];
+    for (const double share : {0.0, 1.0}) {
+      if (share == 0 && one.end > 1) continue;
+      const Point point = one.at(share);
+      const double other_share = other.share_nearest(point);
+      if (other_share == 0 && other.end > 1) continue;
+      if (other_share == 1 && other.end + 1 < others.points().size() &&
+          Segment(others, other.path, other.end + 1).share_nearest(point) > 0)
+        continue;
+      try_shares(one, share, other, other_share, false);
+    }
+  }
+
+  void try_shares(const Segment& one, double share, const Segment& other, double other_share, bool crosses) {
+    const Approach approach{one.mark(share), other.mark(other_share),
+                            distance_m(one.at(share), other.at(other_share)), crosses};
+    const double metres = approach.from.metres;
+    if (one.path == other.path && std::abs(metres - approach.to.metres) <= short_walk_m(approach.apart_m))
       return;
-    if (apart_m <= join_m_) meetings.push_back(marks);
-    const bool last = marks[0].metres > paths_[one.line].length_m() - 1e-6;
-    if (apart_m > std::max(kNearlyM, join_m_) || (!last && marks[0].metres > 0)) return;
-    const Miss miss{apart_m, other.line, one.at(share)};
-    Miss& known = nearest.emplace(std::pair(one.line, last), miss).first->second;
-    if (apart_m < known.apart_m) known = miss;
+    const bool is_end = metres < kSamePointM || metres > paths_[one.path].length_m() - kSamePointM;
+    if (approach.apart_m <= (is_end || crosses ? std::max(kNearlyM, join_m_) : join_m_))
+      found_.push_back(approach);
   }
 
   const std::vector<Path>& paths_;
   double join_m_;
+  std::vector<Approach> found_;
+};
+
+/// The ways between the marks of some approaches: along the paths, and over the joins so far.
+class Walks {
+ public:
+  Walks(std::size_t paths, const std::vector<Approach>& approaches) : numbers_(paths) {
+    for (const Approach& approach : approaches) {
+      for (const Mark& mark : {approach.from, approach.to}) numbers_[mark.path].emplace(mark.metres, 0);
+    }
+    for (auto& marks : numbers_) {
+      std::optional<double> last_m;
+      for (auto& [metres, number] : marks) {
+        number = ways_.size();
+        ways_.emplace_back();
+        if (last_m) link(number - 1, number, metres - *last_m);
+        last_m = metres;
+      }
+    }
+    seen_in_.resize(ways_.size());
+  }
+
+  void join(const Approach& approach) {
+    link(number_of(approach.from), number_of(approach.to), approach.apart_m);
+  }
+
+  [[nodiscard]] bool is_short(const Approach& approach) {
+    using Step = std::pair<double, std::size_t>;
+    std::priority_queue<Step, std::vector<Step>, std::greater<>> open;
+    const std::size_t goal = number_of(approach.to);
+    const double most_m = short_walk_m(approach.apart_m);
+    ++walks_;
+    for (open.emplace(0, number_of(approach.from)); !open.empty();) {
+      const auto [walked_m, here] = open.top();
+      open.pop();
+      if (here == goal) return true;
+      if (std::exchange(seen_in_[here], walks_) == walks_) continue;
+      for (const auto& [length_m, next] : ways_[here]) {
+        if (++steps_ > kMostSteps) refuse_crowd();
+        if (walked_m + length_m <= most_m && seen_in_[next] != walks_)
+          open.emplace(walked_m + length_m, next);
+      }
+    }
+    return false;
+  }
+
+ private:
+  [[nodiscard]] std::size_t number_of(const Mark& mark) const { return numbers_[mark.path].at(mark.metres); }
+  void link(std::size_t one, std::size_t other, double length_m) {
+    ways_[one].emplace_back(length_m, other);
+    ways_[other].emplace_back(length_m, one);
+  }
+
+  std::vector<std::map<double, std::size_t>> numbers_;
+  std::vector<std::vector<std::pair<double, std::size_t>>> ways_;
+  std::vector<std::size_t> seen_in_;  ///< The last walk that came to each mark.
+  std::size_t walks_ = 0;
+  std::size_t steps_ = 0;
 };
 
 }  // namespace
 
-std::vector<std::array<Mark, 2>> meetings_of(const std::vector<Path>& paths, const Drawing& drawing,
-                                             double join_m) {
-  Search search(paths, join_m);
-  search.sweep();
-  std::vector<std::string> misses;
-  for (const auto& [end, miss] : search.nearest) {
-    // The free end of a short line is near the line that its other end joins.
-    if (miss.apart_m <= join_m || paths[end.first].length_m() <= 2 * kNearlyM) continue;
-    misses.push_back(fmt::format("{} ends at {}, {:.2f} m from {}",
-                                 tunnel_name(drawing.lines[end.first].name), point_text(miss.end, drawing),
-                                 miss.apart_m, tunnel_name(drawing.lines[miss.line].name)));
+Meetings meetings_of(const std::vector<Path>& paths, double join_m) {
+  std::vector<Approach> approaches = Search(paths, join_m).sweep();
+  std::ranges::stable_sort(approaches, {}, &Approach::apart_m);
+  Walks walks(paths.size(), approaches);
+  Meetings meetings;
+  for (const Approach& approach : approaches) {
+    if (walks.is_short(approach)) continue;
+    (approach.apart_m <= join_m ? meetings.joins : meetings.misses).push_back(approach);
+    if (approach.apart_m <= join_m) walks.join(approach);
   }
-  if (misses.empty()) return std::move(search.meetings);
-  const std::size_t shown = std::min<std::size_t>(misses.size(), 10);
-  throw BadInput(fmt::format(
-      "lines nearly meet, at {} end{}. Mend the drawing, or join them all with --join-m {}:\n  {}",
-      misses.size(), misses.size() == 1 ? "" : "s", kNearlyM,
-      fmt::join(std::span(misses).first(shown), "\n  ")));
+  return meetings;
 }
 
 double nearest_on(const Path& path, const Point& point) {

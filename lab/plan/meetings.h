@@ -5,15 +5,28 @@
 
 namespace meshtime::planning {
 
+/// Two tunnels' centre lines are further apart than this, or there is no rock between them.
+inline constexpr double kNearlyM = 4;
+
 struct Mark {
-  std::size_t line = 0;
+  std::size_t path = 0;
   double metres = 0;
 };
 
-/// Where the paths, which are the drawing's lines, end on or cross each other within `join_m`. Throws
-/// BadInput where an end misses a line by only a few metres more.
-std::vector<std::array<Mark, 2>> meetings_of(const std::vector<Path>& paths, const Drawing& drawing,
-                                             double join_m);
+/// Where one path comes close to another, or to another part of itself.
+struct Approach {
+  Mark from;
+  Mark to;
+  double apart_m = 0;
+  bool crosses = false;  ///< Otherwise `from` is an end or a bend.
+};
+
+/// Both leave out places that are a short walk from each other, such as those on each side of a junction.
+struct Meetings {
+  std::vector<Approach> joins;   ///< Within `join_m`.
+  std::vector<Approach> misses;  ///< Ends and crossings within `kNearlyM`, the nearest first.
+};
+Meetings meetings_of(const std::vector<Path>& paths, double join_m);
 
 /// The metres along a path to its nearest point.
 double nearest_on(const Path& path, const Point& point);

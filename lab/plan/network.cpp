@@ -13,48 +13,87 @@
 namespace meshtime::planning {
 namespace {
 
-/// A shorter dead end is a bay, which the devices of its tunnel serve.
-constexpr double kShortestHeadingM = 15;
 constexpr double kLongestM = 5e6;
 constexpr double kFurthestFromPortalM = 30;
 
-Run turned(Run run) { return {run.to, run.from, run.path.reversed(), std::move(run.name)}; }
+std::string first_of(const std::vector<std::string>& places, std::string_view between) {
+  const std::size_t shown = std::min<std::size_t>(places.size(), 10);
+  return fmt::format(
+      "{}{}", fmt::join(std::span(places).first(shown), between),
+      shown < places.size() ? fmt::format("{}and {} more", between, places.size() - shown) : "");
+}
+
+/// A mine in degrees is a fraction of one across, whatever its heights. A lone shaft has no width at all.
+void refuse_degrees(const Drawing& drawing) {
+  const Point first = drawing.lines.at(0).points.at(0);
+  double across_m = 0;
+  for (const CentreLine& line : drawing.lines) {
+    for (const Point& point : line.points)
+      across_m = std::max(across_m, std::hypot(point[0] - first[0], point[1] - first[1]));
+  }
+  const auto [less, more] = std::minmax({std::abs(first[0]), std::abs(first[1])});
+  if (across_m == 0 || across_m >= std::min(1.0, drawing.unit_m)) return;
+  if (less > 90 * drawing.unit_m || more > 360 * drawing.unit_m) return;
+  throw BadInput(fmt::format(
+      "x and y look like degrees, as all points lie within {:.2g} of {} on the map. Save them on a grid in "
+      "metres, such as UTM or the mine's own",
+      across_m / drawing.unit_m, point_text(first, drawing)));
+}
 
 class Joiner {
  public:
-  Joiner(const Drawing& drawing, double join_m) : drawing_(drawing), join_m_(join_m) {
-    double length_m = 0;
-    for (const CentreLine& line : drawing.lines) length_m += paths_.emplace_back(line.points).length_m();
-    if (length_m > kLongestM || length_m < kShortestHeadingM) {
+  Joiner(const Drawing& drawing, double join_m)
+      : drawing_(drawing), join_m_(join_m), paths_(paths_of(drawing)), runs_(drawing, join_m) {
+    for (const CentreLine& line : drawing.lines) {
+      read_m_ += Path(line.points).length_m();
+      network_.names.push_back(tunnel_name(line.name));
+    }
+    if (read_m_ > kLongestM || read_m_ < kShortestHeadingM) {
       throw BadInput(
           fmt::format("its lines are {:.1f} m long in all, and a mine has {} m to {} km: check --units",
-                      length_m, kShortestHeadingM, kLongestM / 1000));
+                      read_m_, kShortestHeadingM, kLongestM / 1000));
     }
   }
 
   Network join(std::optional<Point> portal) {
-    split(portal ? std::optional(mark_near(*portal)) : std::nullopt);
-    if (std::ranges::all_of(runs_at_, &std::set<std::size_t>::empty))
-      throw BadInput("no line is longer than twice --join-m: check that, and --units");
+    const Meetings meetings = meetings_of(paths_, join_m_);
+    split(meetings.joins, portal ? std::optional(mark_near(*portal)) : std::nullopt);
+    runs_.drop_twins();
+    runs_.pass_through_all();
+    judge_misses(meetings.misses);
     if (!portal) choose_portal();
     refuse_pieces();
-    drop_bays();
-    for (std::size_t junction = 0; junction < runs_at_.size(); ++junction) pass_through(junction);
-    network_.junctions = runs_at_.size();
-    std::vector reached{portal_};
+    runs_.drop_bays();
+    runs_.close_gaps();
+    account();
+    runs_.settle_junctions();
+    refuse_a_portal_on_no_tunnel();
+    network_.junctions = runs_.junctions();
+    std::vector reached{*runs_.portal};
     for (std::size_t next = 0; next < reached.size(); ++next) {
-      while (!runs_at_[reached[next]].empty()) dig(reached[next], reached);
+      while (!runs_.at(reached[next]).empty()) dig(reached[next], reached);
     }
     return std::move(network_);
   }
 
  private:
+  [[nodiscard]] Point point_of(Mark mark) const { return paths_[mark.path].at(mark.metres); }
+  [[nodiscard]] const std::string& name_of(Mark mark) const {
+    return network_.names[paths_[mark.path].between(mark.metres, mark.metres).first_line()];
+  }
+  [[nodiscard]] Point point_of(std::size_t junction) const {
+    return runs_.end_of(*runs_.at(junction).begin(), junction);
+  }
+  [[nodiscard]] const std::string& name_of(std::size_t junction) const {
+    return network_.names[runs_.line_at(*runs_.at(junction).begin(), junction)];
+  }
+
   [[nodiscard]] Mark mark_near(const Point& portal) const {
     Mark best;
     double least_m = INFINITY;
-    for (std::size_t line = 0; line < paths_.size(); ++line) {
-      const Mark mark{line, nearest_on(paths_[line], portal)};
-      if (const double apart_m = distance_m(paths_[line].at(mark.metres), portal); apart_m < least_m)
+    for (std::size_t path = 0; path < paths_.size(); ++path) {
+      const Mark mark{path, nearest_on(paths_[path], portal)};
+      if (const double apart_m = distance_m(point_of(mark), portal); apart_m < least_m)
         std::tie(best, least_m) = std::pair(mark, apart_m);
     }
     if (least_m > kFurthestFromPortalM)
@@ -63,145 +102,127 @@ class Joiner {
     return best;
   }
 
-  /// Cuts the lines into runs at every meeting. Marks that meet, or lie close on one line, are one junction.
-  void split(std::optional<Mark> portal) {
+  /// Cuts the paths into runs at every join. Only marks that are joined are one junction, never those that
+  /// lie along a line.
+  void split(const std::vector<Approach>& joins, std::optional<Mark> portal) {
     std::vector<std::map<double, PostId>> marks(paths_.size());
     Links same;
     const auto number = [&](Mark mark) {
-      const auto [found, is_new] = marks[mark.line].emplace(mark.metres, static_cast<PostId>(same.size()));
-      if (is_new) same.emplace_back();
-      return found->second;
+      const auto next = marks[mark.path].upper_bound(mark.metres - kSamePointM);
+      if (next != marks[mark.path].end() && next->first < mark.metres + kSamePointM) return next->second;
+      same.emplace_back();
+      return marks[mark.path][mark.metres] = static_cast<PostId>(same.size() - 1);
     };
-    const auto unite = [&](PostId one, PostId other) {
-      same[one].push_back(other);
-      same[other].push_back(one);
-    };
-    for (std::size_t line = 0; line < paths_.size(); ++line) {
-      number({line, 0});
-      number({line, paths_[line].length_m()});
+    for (std::size_t path = 0; path < paths_.size(); ++path) {
+      number({path, 0});
+      number({path, paths_[path].length_m()});
     }
-    for (const auto& [one, other] : meetings_of(paths_, drawing_, join_m_)) unite(number(one), number(other));
+    for (const Approach& join : joins) {
+      const std::array pair{number(join.from), number(join.to)};
+      same[pair[0]].push_back(pair[1]);
+      same[pair[1]].push_back(pair[0]);
+    }
     const PostId portal_mark = number(portal.value_or(Mark{}));
-    for (const auto& line : marks) {
-      auto first = line.begin();
-      for (auto mark = std::next(first); mark != line.end(); ++mark) {
-        mark->first - first->first <= 2 * join_m_ ? unite(first->second, mark->second) : void(first = mark);
-      }
-    }
     std::vector<std::size_t> junction_of(same.size());
     for (const std::vector<PostId>& part : parts_of(same)) {
-      for (const PostId mark : part) junction_of[mark] = runs_at_.size();
-      runs_at_.emplace_back();
+      const std::size_t junction = runs_.add_junction();
+      for (const PostId mark : part) junction_of[mark] = junction;
     }
-    portal_ = junction_of[portal_mark];
-    for (std::size_t line = 0; line < paths_.size(); ++line) {
-      const std::string name = tunnel_name(drawing_.lines[line].name);
-      for (auto from = marks[line].begin(), to = std::next(from); to != marks[line].end(); from = to++)
-        add_drawn({junction_of[from->second], junction_of[to->second],
-                   paths_[line].between(from->first, to->first), name});
+    if (portal) runs_.portal = junction_of[portal_mark];
+    for (std::size_t path = 0; path < paths_.size(); ++path) {
+      const auto& cuts = marks[path];
+      ends_.push_back({junction_of[cuts.begin()->second], junction_of[cuts.rbegin()->second]});
+      for (auto from = cuts.begin(), to = std::next(from); to != cuts.end(); from = to++) {
+        runs_.add_drawn({junction_of[from->second], junction_of[to->second],
+                         paths_[path].between(from->first, to->first)});
+      }
     }
+    rounding_m_ = 4 * kSamePointM * static_cast<double>(same.size() + drawing_.lines.size());
   }
 
-  /// Leaves out what is drawn twice, and halves a ring.
-  void add_drawn(Run run) {
-    const double length_m = run.path.length_m();
-    if (run.from == run.to) {
-      if (length_m < std::max(kShortestHeadingM, 4 * join_m_)) return;
-      runs_at_.emplace_back();
-      add({run.from, runs_at_.size() - 1, run.path.between(0, length_m / 2), run.name});
-      return add({runs_at_.size() - 1, run.to, run.path.between(length_m / 2, length_m), run.name});
+  /// An end that was left free beside another line is refused. Lines may well pass over each other.
+  void judge_misses(const std::vector<Approach>& misses) {
+    std::set<std::size_t> free_ends;
+    std::set<std::string> passes;
+    std::vector<std::string> ends;
+    double widest_m = 0;
+    for (const auto& [from, to, apart_m, crosses] : misses) {
+      const std::string place = point_text(point_of(from), drawing_);
+      const std::size_t end = ends_[from.path].at(from.metres < paths_[from.path].length_m() / 2 ? 0 : 1);
+      if (crosses) {
+        passes.insert(fmt::format("{} at {}, {:.2f} m from {}", name_of(from), place, apart_m, name_of(to)));
+      } else if (runs_.ways_at(end) == 1 && free_ends.insert(end).second) {
+        ends.push_back(
+            fmt::format("{} ends at {}, {:.2f} m from {}", name_of(from), place, apart_m, name_of(to)));
+        widest_m = apart_m;
+      }
     }
-    const auto is_twin = [&](std::size_t other) {
-      const Path& path = runs_[other].path;
-      return far_end(other, run.from) == run.to &&
-             distance_m(path.at(path.length_m() / 2), run.path.at(length_m / 2)) <= 2 * join_m_;
-    };
-    if (std::ranges::none_of(runs_at_[run.from], is_twin)) add(std::move(run));
-  }
-
-  void add(Run run) {
-    runs_at_[run.from].insert(runs_.size());
-    runs_at_[run.to].insert(runs_.size());
-    runs_.push_back(std::move(run));
-  }
-  /// Takes a run out, facing away from the junction.
-  Run take(std::size_t number, std::size_t from) {
-    Run run = std::move(runs_[number]);
-    runs_at_[run.from].erase(number);
-    runs_at_[run.to].erase(number);
-    return run.from == from ? std::move(run) : turned(std::move(run));
-  }
-  [[nodiscard]] std::size_t far_end(std::size_t run, std::size_t junction) const {
-    return runs_[run].from == junction ? runs_[run].to : runs_[run].from;
-  }
-  [[nodiscard]] const Run& any_run(std::size_t junction) const { return runs_[*runs_at_[junction].begin()]; }
-  [[nodiscard]] Point point_of(std::size_t junction) const {
-    const Run& run = any_run(junction);
-    return run.from == junction ? run.path.points().front() : run.path.points().back();
+    if (!ends.empty()) {
+      throw BadInput(fmt::format(
+          "lines nearly meet, at {} end{}. Mend the drawing, or join them all with --join-m {}:\n  {}",
+          ends.size(), ends.size() == 1 ? "" : "s", std::floor(widest_m * 10 + 1) / 10,
+          first_of(ends, "\n  ")));
+    }
+    if (!passes.empty()) {
+      network_.notes.push_back(
+          fmt::format("Lines that cross further apart than --join-m are taken not to meet: {}.",
+                      first_of({passes.begin(), passes.end()}, "; ")));
+    }
   }
 
   void choose_portal() {
     std::optional<std::pair<bool, double>> best;
-    for (std::size_t junction = 0; junction < runs_at_.size(); ++junction) {
-      if (runs_at_[junction].empty()) continue;
-      const std::pair fitness(runs_at_[junction].size() == 1, point_of(junction)[2]);
-      if (!best || fitness > best) std::tie(best, portal_) = std::pair(fitness, junction);
+    for (std::size_t junction = 0; junction < runs_.junctions(); ++junction) {
+      if (runs_.at(junction).empty()) continue;
+      // A line that only overshoots its junction leads nowhere.
+      const bool is_dead_end =
+          runs_.ways_at(junction) == 1 && runs_[*runs_.at(junction).begin()].path.length_m() > kSameJunctionM;
+      const std::pair fitness(is_dead_end, point_of(junction)[2]);
+      if (!best || fitness > best) std::tie(best, runs_.portal) = std::pair(fitness, junction);
     }
+    if (!best) throw BadInput("its lines are all small loops, and no tunnels: check --units");
     network_.notes.push_back(
         fmt::format("The portal is taken to be at {}, on {}. If it is not, give --portal X,Y,Z.",
-                    point_text(point_of(portal_), drawing_), any_run(portal_).name));
+                    point_text(point_of(*runs_.portal), drawing_), name_of(*runs_.portal)));
   }
 
-  void refuse_pieces() const {
-    if (runs_at_[portal_].empty()) throw BadInput("--portal is on a line that is too short to be a tunnel");
-    Links links(runs_at_.size());
-    for (const Run& run : runs_) {
-      links[run.from].push_back(static_cast<PostId>(run.to));
-      links[run.to].push_back(static_cast<PostId>(run.from));
+  void refuse_a_portal_on_no_tunnel() const {
+    if (runs_.at(*runs_.portal).empty())
+      throw BadInput("the portal is on a line that is too short to be a tunnel: check --portal and --units");
+  }
+
+  void refuse_pieces() {
+    refuse_a_portal_on_no_tunnel();
+    Links links(runs_.junctions());
+    for (std::size_t junction = 0; junction < links.size(); ++junction) {
+      for (const std::size_t run : runs_.at(junction))
+        links[junction].push_back(static_cast<PostId>(runs_.far_end(run, junction)));
     }
     std::vector<std::string> pieces;
     for (const std::vector<PostId>& part : parts_of(links)) {
-      if (part.size() == 1 || std::ranges::count(part, portal_) > 0) continue;
-      pieces.push_back(
-          fmt::format("{} at {}", any_run(part[0]).name, point_text(point_of(part[0]), drawing_)));
+      if (links[part[0]].empty() || std::ranges::count(part, *runs_.portal) > 0) continue;
+      if (runs_.drop_speck(part[0])) continue;
+      pieces.push_back(fmt::format("{} at {}", name_of(part[0]), point_text(point_of(part[0]), drawing_)));
     }
     if (pieces.empty()) return;
-    throw BadInput(
-        fmt::format("the lines are in {} separate pieces. Join them, or choose layers with --layer. No way "
-                    "leads from the portal at {} to:\n  {}",
-                    pieces.size() + 1, point_text(point_of(portal_), drawing_),
-                    fmt::join(std::span(pieces).first(std::min<std::size_t>(pieces.size(), 10)), "\n  ")));
+    throw BadInput(fmt::format(
+        "the lines are in {} separate pieces. Join them, or choose layers with --layer. No way "
+        "leads from the portal at {} to:\n  {}",
+        pieces.size() + 1, point_text(point_of(*runs_.portal), drawing_), first_of(pieces, "\n  ")));
   }
 
-  void drop_bays() {
-    for (std::size_t junction = 0; junction < runs_at_.size(); ++junction) pass_through(junction);
-    std::size_t bays = 0;
-    for (std::size_t end = 0; end < runs_at_.size(); ++end) {
-      if (end == portal_ || runs_at_[end].size() != 1) continue;
-      const std::size_t run = *runs_at_[end].begin();
-      if (runs_[run].path.length_m() >= kShortestHeadingM || runs_at_[far_end(run, end)].size() < 3) continue;
-      take(run, end);
-      ++bays;
-    }
-    if (bays > 0)
-      network_.notes.push_back(
-          fmt::format("Dead ends of under {} m get no device: {} here.", kShortestHeadingM, bays));
-  }
-
-  /// Makes one run of two that only go on from each other.
-  void pass_through(std::size_t junction) {
-    if (junction == portal_ || runs_at_[junction].size() != 2) return;
-    const std::size_t later = *runs_at_[junction].rbegin();
-    const std::size_t earlier = *runs_at_[junction].begin();
-    if (runs_[earlier].name != runs_[later].name || far_end(earlier, junction) == far_end(later, junction))
-      return;
-    const bool later_is_longer = runs_[later].path.points().size() > runs_[earlier].path.points().size();
-    const auto [kept, added] = later_is_longer ? std::pair(later, earlier) : std::pair(earlier, later);
-    Run run = take(kept, far_end(kept, junction));
-    const Run more = take(added, junction);
-    for (const Point& point : more.path.points()) run.path.extend(point);
-    run.to = more.to;
-    add(std::move(run));
+  void account() {
+    network_.length_m = runs_.length_m();
+    const double left_out_m = runs_.left_out.total();
+    ensure(std::abs(read_m_ + runs_.gaps_m - left_out_m - network_.length_m) <= rounding_m_,
+           "every metre that was read is planned or left out");
+    std::vector<std::string> notes = runs_.left_out.notes();
+    notes.insert(
+        notes.begin(),
+        fmt::format("The tunnels are {:.0f} m long in all: {:.0f} m of lines were read, {:.0f} m were "
+                    "left out, and joining added {:.0f} m.",
+                    network_.length_m, read_m_, left_out_m, std::abs(runs_.gaps_m)));
+    network_.notes.insert(network_.notes.begin(), notes.begin(), notes.end());
   }
 
   /// Of the runs of the same name that go on from this one, the straightest.
@@ -209,48 +230,57 @@ class Joiner {
                                                       const std::set<std::size_t>& passed) const {
     constexpr double kLookM = 5;
     const Point behind = last.path.at(last.path.length_m() - kLookM);
-    std::optional<std::pair<double, std::size_t>> best;
-    for (const std::size_t number : runs_at_[last.to]) {
+    std::optional<std::tuple<double, double, std::size_t>> best;
+    for (const std::size_t number : runs_.at(last.to)) {
       const Run& run = runs_[number];
-      if (run.name != last.name || passed.contains(far_end(number, last.to))) continue;
+      if (network_.names[runs_.line_at(number, last.to)] != network_.names[last.path.last_line()] ||
+          passed.contains(runs_.far_end(number, last.to)))
+        continue;
       const Point ahead = run.path.at(run.from == last.to ? kLookM : run.path.length_m() - kLookM);
-      best = std::max(best, std::optional(std::pair(distance_m(behind, ahead), number)));
+      const double straightness = std::round(distance_m(behind, ahead) * 100);
+      best = std::max(best, std::optional(std::tuple(straightness, run.path.length_m(), number)));
     }
-    return best ? std::optional(best->second) : std::nullopt;
+    return best ? std::optional(std::get<2>(*best)) : std::nullopt;
   }
 
+  /// The longest run goes first, so that the order of the file's lines does not number the devices.
   void dig(std::size_t mouth, std::vector<std::size_t>& reached) {
     Drive& drive = network_.drives.emplace_back();
     std::set passed{mouth};
     known_.insert(mouth);
-    for (std::optional next = *runs_at_[mouth].begin(); next; next = next_after(drive.runs.back(), passed)) {
-      const Run& run =
-          drive.runs.emplace_back(take(*next, drive.runs.empty() ? mouth : drive.runs.back().to));
-      network_.length_m += run.path.length_m();
+    const auto length_m = [&](std::size_t run) { return runs_[run].path.length_m(); };
+    for (std::optional next = std::ranges::max(runs_.at(mouth), {}, length_m); next;
+         next = next_after(drive.back(), passed)) {
+      const Run& run = drive.emplace_back(runs_.take(*next, drive.empty() ? mouth : drive.back().to));
       if (!known_.insert(run.to).second) break;
       passed.insert(run.to);
       reached.push_back(run.to);
     }
-    // No drawn name has a tilde.
-    const std::string& name = drive.runs.front().name;
-    drive.name = ++uses_[name] == 1 ? name : fmt::format("{}~{}", name, uses_[name]);
   }
 
   const Drawing& drawing_;
   double join_m_;
   std::vector<Path> paths_;
-  std::vector<Run> runs_;
-  std::vector<std::set<std::size_t>> runs_at_;  ///< By junction, those that are not yet taken.
-  std::size_t portal_ = 0;
+  std::vector<std::array<std::size_t, 2>> ends_;  ///< The junctions at each path's ends.
+  Runs runs_;
+  double read_m_ = 0;
+  double rounding_m_ = 0;        ///< What taking close points for one can have lost.
   std::set<std::size_t> known_;  ///< The junctions of the drives so far.
-  std::map<std::string, int> uses_;
   Network network_;
 };
 
 }  // namespace
 
 Network join_lines(const Drawing& drawing, double join_m, std::optional<Point> portal) {
-  Network network = Joiner(drawing, join_m).join(portal);
+  refuse_degrees(drawing);
+  Network network;
+  try {
+    network = Joiner(drawing, join_m).join(portal);
+  } catch (const BadInput& error) {
+    // What was not read may be the cause.
+    if (drawing.notes.empty()) throw;
+    throw BadInput(fmt::format("{}\n{}", error.what(), fmt::join(drawing.notes, "\n")));
+  }
   if (is_flat(drawing))
     network.notes.emplace_back("The drawing has no heights, so lines that cross are taken to meet.");
   network.notes.insert(network.notes.end(), drawing.notes.begin(), drawing.notes.end());

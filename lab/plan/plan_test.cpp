@@ -8,6 +8,7 @@
 #include "host/monitor/surveyed_mesh.h"
 #include "lab/plan/design.h"
 #include "lab/plan/siting.h"
+#include "lab/plan/test_drawings.h"
 #include "lab/world/cast.h"
 
 namespace meshtime::planning {
@@ -19,31 +20,8 @@ using testing::HasSubstr;
 constexpr std::string_view kDecline =
     "tunnel,x,y,z\ndecline,0,0,0\ndecline,1780,0,-248\nlevel,890,0,-124\nlevel,890,410.3,-124\n";
 
-/// Groups are given with spaces between codes and values.
-std::string dxf(std::string_view entities, int units = 6) {
-  std::string text = fmt::format(
-      "999 comment 0 SECTION 2 HEADER 9 $INSUNITS 70 {} 0 ENDSEC 0 SECTION 2 ENTITIES {} 0 ENDSEC 0 EOF",
-      units, entities);
-  std::ranges::replace(text, ' ', '\n');
-  return text;
-}
-
-Network network_of(std::string_view csv, double join_m = 0.5) {
-  return join_lines(read_survey_points(csv, 1), join_m, {});
-}
-
 Design plan(std::string_view sensors, const Demand& demand) {
   return design_mine(network_of(kDecline), read_sensors(sensors, read_survey_points(kDecline, 1)), demand);
-}
-
-template <class Error = BadInput>
-std::string refusal(const auto& attempt) {
-  try {
-    attempt();
-  } catch (const Error& error) {
-    return error.what();
-  }
-  return "nothing was refused";
 }
 
 TEST(Dxf, KeepsMillimetresOnANationalGrid) {
@@ -116,6 +94,40 @@ TEST(Design, EveryPlannedLinkIsInRangeAndTheScenarioHasTheSensors) {
   EXPECT_EQ(scenario.stamps_per_s, 0.75);
   EXPECT_THAT(design.sensors.at(scenario.sensors.at(1).first), testing::ElementsAre("gas"));
   EXPECT_EQ(judge_scenario(scenario, 200).prediction.currents_ma, design.prediction.currents_ma);
+}
+
+TEST(Design, HasTheTrueLinksOfRoomsAndPillars) {
+  std::string csv = "tunnel,x,y,z\nadit,-200,0,0\nadit,0,0,0\n";
+  for (int entry = 0; entry < 5; ++entry)
+    csv += fmt::format("e{0},0,{1},0\ne{0},285,{1},0\n", entry, 23 * entry);
+  for (int cut = 0; cut < 16; ++cut) csv += fmt::format("c{0},{1},0,0\nc{0},{1},92,0\n", cut, 19 * cut);
+  const Design design = design_mine(network_of(csv), {}, {});
+  const Mesh mesh = mesh_of(lab::parse_scenario(design.scenario_toml, design.layout_csv));
+  for (const Post& post : design.mesh.posts) {
+    std::vector<PostId> in_range;
+    for (const Post& other : design.mesh.posts) {
+      // In a grid, the way is the sum of the two differences.
+      const auto apart_m = [&](std::size_t axis) {
+        return std::abs(post.position->at(axis) - other.position->at(axis));
+      };
+      if (other.device != post.device && apart_m(0) + apart_m(1) <= 125) in_range.push_back(other.device);
+    }
+    EXPECT_EQ(mesh.links[post.device], in_range) << post.place;
+  }
+}
+
+TEST(Layout, PutsDevicesWhereItIsToldOrSaysWhyNot) {
+  const auto read = [](std::string_view rows) {
+    return lab::parse_layout(fmt::format("tunnel,from,to,length_m,devices_at_m\n{}", rows), "layout", 30);
+  };
+  const lab::Layout layout = read("a,portal,,50,7 30.5 50\nb,a@29,,60,\nc,a@7,b@60,12,none");
+  EXPECT_EQ(layout.fixed_devices(), 6U);
+  EXPECT_EQ(layout.tunnels()[1].from.metres, 30.5);
+  EXPECT_EQ(layout.place_of(2).metres, 30.5);
+  EXPECT_EQ(layout.devices_in(layout.reach({}, 20)).back().distance_m, 19);
+  for (const char* row : {"a,portal,,50,7 50", "a,portal,,50,30 20 50", "a,portal,,50,30", "a,portal,,9,x 9",
+                          "a,portal,,9,nan 9", "a,portal,,9,none", "a,portal,,9,9\nb,portal,a@9,5,5"})
+    EXPECT_THAT(refusal([&] { read(row); }), HasSubstr("devices_at_m")) << row;
 }
 
 TEST(Design, MeetsAHarderDemandOrSaysWhyNot) {

@@ -8,6 +8,7 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "common/words/words.h"
 #include "device/roster/signed_roster.h"
 #include "host/provision/sheet.h"
 #include "host/provision/zones.h"
@@ -18,11 +19,36 @@ namespace {
 
 constexpr double kMostStampsPerSecond = 1'000;
 
-std::string column_called(std::string_view title) {
-  static const std::map<std::string, std::string> kOtherNames{
-      {"easting", "x"}, {"northing", "y"}, {"elevation", "z"}, {"rl", "z"}, {"sensor", "name"}};
-  const std::string word = as_keyword(title);
-  return kOtherNames.contains(word) ? kOtherNames.at(word) : word;
+/// What a column's title says.
+struct Title {
+  std::string column;
+  int doubt = 0;  ///< Of several titles for one column, that with the least is taken.
+  std::optional<double> unit_m;
+};
+
+Title read_title(std::string_view title) {
+  // A height may also be that of the roof above the floor.
+  static const std::map<std::string, Title> kNames{
+      {"x", {"x"}},         {"y", {"y"}},         {"z", {"z"}},           {"easting", {"x"}},
+      {"northing", {"y"}},  {"elevation", {"z"}}, {"rl", {"z"}},          {"east", {"x", 1}},
+      {"north", {"y", 1}},  {"elev", {"z", 1}},   {"altitude", {"z", 1}}, {"alt", {"z", 1}},
+      {"height", {"z", 3}}, {"sensor", {"name"}}};
+  static const std::map<std::string, double> kUnits{{"m", 1},       {"metres", 1},    {"meters", 1},
+                                                    {"cm", 0.01},   {"mm", 0.001},    {"km", 1000},
+                                                    {"ft", 0.3048}, {"feet", 0.3048}, {"in", 0.0254}};
+  const std::string keyword = as_keyword(title);
+  if (kNames.contains(keyword)) return kNames.at(keyword);
+  // As in `Elevation (m)`, `RL [AHD]` or `z_ft`.
+  const std::vector<std::string> words = words_of(title);
+  if (words.empty() || !kNames.contains(words[0])) return {keyword};
+  const auto unit =
+      std::ranges::find_if(words, [](const std::string& word) { return kUnits.contains(word); });
+  const bool has_unit = unit != words.end();
+  if (words_of(title.substr(0, title.find_first_of("(["))).size() >
+      (has_unit && unit == words.begin() + 1 ? 2U : 1U))
+    return {keyword};
+  const Title& known = kNames.at(words[0]);
+  return {known.column, known.doubt + 1, has_unit ? std::optional(kUnits.at(*unit)) : std::nullopt};
 }
 
 class Table {
@@ -34,7 +60,8 @@ class Table {
     if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
     const auto is_header = [&](const SheetRow& row) {
       return std::ranges::all_of(needed, [&](std::string_view name) {
-        return std::ranges::count(row.cells, as_keyword(name), column_called) > 0;
+        return std::ranges::any_of(row.cells,
+                                   [&](auto& cell) { return read_title(cell).column == as_keyword(name); });
       });
     };
     std::string problem = fmt::format("no row has the columns {}", fmt::join(needed, ", "));
@@ -51,8 +78,7 @@ class Table {
       rows_.erase(rows_.begin(), header + 1);
       std::erase_if(rows_, [&](const SheetRow& row) { return row.cells == header_.cells; });
       if (rows_.empty()) throw BadInput("there is no row below the header");
-      for (std::size_t at = 0; at < header_.cells.size(); ++at)
-        columns_.emplace(column_called(header_.cells[at]), at);
+      find_columns();
       decimal_commas_ = std::ranges::any_of(rows_, [&](const SheetRow& row) {
         return std::ranges::any_of(std::array{"x", "y", "z"},
                                    [&](auto* axis) { return has_decimal_comma(cell(row, axis)); });
@@ -70,6 +96,41 @@ class Table {
     return found != columns_.end() && found->second < row.cells.size()
                ? std::string_view(row.cells[found->second])
                : "";
+  }
+
+  /// Throws if a title gives its coordinates another unit.
+  void check_unit(double unit_m) const {
+    for (const auto& [column, at] : columns_) {
+      const double said_m = read_title(header_.cells[at]).unit_m.value_or(unit_m);
+      if (column == "name" || std::abs(said_m / unit_m - 1) < 1e-4) continue;
+      throw BadInput(
+          fmt::format("the column '{}' is not in the unit of the lines, which is {} m: give --units, "
+                      "and all coordinates in that unit",
+                      printable(header_.cells[at]), unit_m));
+    }
+  }
+
+  /// Says which columns of numbers are not among those `used`, and where the heights are from if that is a
+  /// guess.
+  [[nodiscard]] std::vector<std::string> doubts(const std::set<std::string>& used) const {
+    std::vector<std::string> notes;
+    std::vector<std::string> unused;
+    for (std::size_t at = 0; at < header_.width; ++at) {
+      const std::string title = at < header_.cells.size() ? header_.cells[at] : "";
+      const Title read = read_title(title);
+      if (used.contains(read.column) && columns_.find(read.column)->second == at) {
+        if (read.doubt >= 3)
+          notes.push_back(fmt::format("The column '{}' is taken for z.", printable(title)));
+      } else if (holds_numbers(at)) {
+        unused.push_back(title.empty() ? fmt::format("column {}", at + 1)
+                                       : fmt::format("'{}'", printable(title)));
+      }
+    }
+    if (!unused.empty()) {
+      notes.push_back(fmt::format("Columns of numbers that were not used: {}.{}", fmt::join(unused, ", "),
+                                  has("z") ? "" : " If one has the heights, call it z."));
+    }
+    return notes;
   }
 
   /// `z` stands in where the table has no such column.
@@ -98,6 +159,31 @@ class Table {
   }
 
  private:
+  void find_columns() {
+    std::map<std::string, int> least_doubt;
+    for (std::size_t at = 0; at < header_.cells.size(); ++at) {
+      const Title title = read_title(header_.cells[at]);
+      int& least = least_doubt.emplace(title.column, title.doubt).first->second;
+      if (title.doubt < least) columns_.erase(title.column);
+      least = std::min(least, title.doubt);
+      if (title.doubt == least) columns_.emplace(title.column, at);
+    }
+  }
+
+  /// Whether most of its cells that are not empty begin as numbers do.
+  [[nodiscard]] bool holds_numbers(std::size_t at) const {
+    std::ptrdiff_t lead = 0;
+    for (const SheetRow& row : rows_) {
+      if (at >= row.cells.size() || row.cells[at].empty()) continue;
+      const std::size_t first = row.cells[at].find_first_not_of("+-.\u2212");
+      lead +=
+          first != std::string::npos && std::isdigit(static_cast<unsigned char>(row.cells[at][first])) != 0
+              ? 1
+              : -1;
+    }
+    return lead > 0;
+  }
+
   SheetRow header_;
   std::vector<SheetRow> rows_;
   std::multimap<std::string, std::size_t> columns_;
@@ -136,7 +222,8 @@ Point point_at(std::string_view place, const Drawing& drawing) {
 
 Drawing read_survey_points(std::string_view text, double unit_m) {
   const Table table(text, {"tunnel", "x", "y"});
-  Drawing drawing{.unit_m = unit_m};
+  table.check_unit(unit_m);
+  Drawing drawing{.unit_m = unit_m, .notes = table.doubts({"tunnel", "x", "y", "z"})};
   std::map<std::string, std::size_t> numbers;
   table.for_each_row([&](const SheetRow& row) {
     const std::string name(table.cell(row, "tunnel"));
@@ -148,12 +235,18 @@ Drawing read_survey_points(std::string_view text, double unit_m) {
   for (const CentreLine& line : drawing.lines) {
     if (line.points.size() < 2)
       throw BadInput(fmt::format("the tunnel '{}' has only one point", printable(line.name)));
+    // It may be a shaft, whose heights were not read.
+    if (std::ranges::count(line.points, line.points[0]) == std::ssize(line.points)) {
+      drawing.notes.push_back(
+          fmt::format("Left out, as all its points are at one place: '{}'.", printable(line.name)));
+    }
   }
   return drawing;
 }
 
 std::vector<Sensor> read_sensors(std::string_view text, const Drawing& drawing) {
   const Table table(text, {"name", "stamps_per_s"});
+  table.check_unit(drawing.unit_m);
   const bool needs_z = !table.has("z") && !is_flat(drawing);
   std::vector<Sensor> sensors;
   std::set<std::string> names;

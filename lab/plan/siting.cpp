@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <map>
 
 #include "common/base/error.h"
 #include "device/roster/rules.h"
@@ -10,37 +11,92 @@
 #include "lab/world/mine.h"
 
 namespace meshtime::planning {
+namespace {
+
+constexpr std::size_t kMostDevices = 30'000;
+
+double to_millimetres(double metres) { return std::round(metres * 1000) / 1000; }
+
+/// Walks along the drives. A row of the layout ends with its drive, or at the last device that has its name.
+class Walker {
+ public:
+  Walker(const Network& network, double spacing_m, Siting& siting)
+      : network_(network), spacing_m_(spacing_m), siting_(siting), places_(network.junctions) {
+    const Run& mouth = network.drives.at(0).at(0);
+    places_[mouth.from] = "portal";
+    siting.sites.push_back({mouth.path.at(0), "portal"});
+  }
+
+  void walk(const Drive& drive) {
+    here_ = places_[drive.front().from];
+    std::string to;
+    for (const Run& run : drive) {
+      const double length_m = run.path.length_m();
+      const int gaps = std::max(1, static_cast<int>(std::ceil(length_m / spacing_m_ - 1e-6)));
+      to = places_[run.to];
+      for (int gap = 1; gap <= gaps; ++gap)
+        step(run.path.between(length_m * (gap - 1) / gaps, length_m * gap / gaps), gap < gaps || to.empty());
+      if (to.empty()) places_[run.to] = here_;
+    }
+    end_row(to);
+  }
+
+ private:
+  struct Row {
+    std::string drawn;
+    std::string name;  ///< Unlike any other's.
+    std::string from;
+    double length_m = 0;
+    std::vector<double> devices_at_m;
+    double named_m = 0;  ///< From where the line of that name begins.
+  };
+
+  void step(const Path& gap, bool to_new_device) {
+    const std::string& drawn = network_.names[gap.last_line()];
+    if (row_ && row_->drawn != drawn && to_new_device) end_row("");
+    if (!row_) {
+      std::size_t first = gap.points().size() - 1;
+      while (first > 0 && network_.names[gap.line_to(first)] == drawn) --first;
+      // No drawn name has a tilde.
+      row_ = {.drawn = drawn,
+              .name = ++uses_[drawn] == 1 ? drawn : fmt::format("{}~{}", drawn, uses_[drawn]),
+              .from = here_,
+              .named_m = -gap.metres_to(first)};
+    }
+    row_->length_m += gap.length_m();
+    row_->named_m += gap.length_m();
+    if (!to_new_device) return;
+    here_ = fmt::format("{}@{}", row_->name, row_->devices_at_m.emplace_back(to_millimetres(row_->length_m)));
+    siting_.sites.push_back({gap.points().back(), fmt::format("{} at {:.0f} m", row_->name, row_->named_m)});
+    if (siting_.sites.size() > kMostDevices) {
+      throw BadInput(
+          fmt::format("{:.0f} km of tunnel need over {} devices, which is the most that can be planned",
+                      network_.length_m / 1000, kMostDevices));
+    }
+  }
+
+  void end_row(const std::string& to) {
+    ensure(row_.has_value(), "a drive has a gap");
+    siting_.layout_csv +=
+        fmt::format("{},{},{},{},{}{}\n", row_->name, row_->from, to, to_millimetres(row_->length_m),
+                    fmt::join(row_->devices_at_m, " "), row_->devices_at_m.empty() ? "none" : "");
+    row_.reset();
+  }
+
+  const Network& network_;
+  double spacing_m_;
+  Siting& siting_;
+  std::vector<std::string> places_;  ///< Of the junctions so far, in the layout.
+  std::string here_;
+  std::optional<Row> row_;
+  std::map<std::string, int> uses_;
+};
+
+}  // namespace
 
 Siting::Siting(const Network& network, double spacing_m) {
-  constexpr std::size_t kMostDevices = 30'000;
-  std::vector<std::string> places(network.junctions);
-  const Run& mouth = network.drives.at(0).runs.at(0);
-  places[mouth.from] = "portal";
-  sites.push_back({mouth.path.at(0), "portal"});
-  for (const Drive& drive : network.drives) {
-    double steps = 0;
-    double metres = 0;
-    std::string to;
-    for (const Run& run : drive.runs) {
-      const double length_m = run.path.length_m();
-      const int gaps = std::max(1, static_cast<int>(std::ceil(length_m / spacing_m - 1e-6)));
-      to = places[run.to];
-      for (int gap = 1; gap <= (to.empty() ? gaps : gaps - 1); ++gap) {
-        const double along = length_m * gap / gaps;
-        sites.push_back({run.path.at(along), fmt::format("{} at {:.0f} m", drive.name, metres + along)});
-      }
-      steps += gaps;
-      metres += length_m;
-      if (to.empty()) places[run.to] = fmt::format("{}@{}", drive.name, steps * spacing_m);
-      if (sites.size() > kMostDevices) {
-        throw BadInput(
-            fmt::format("{:.0f} km of tunnel need over {} devices, which is the most that can be planned",
-                        network.length_m / 1000, kMostDevices));
-      }
-    }
-    layout_csv +=
-        fmt::format("{},{},{},{}\n", drive.name, places[drive.runs.front().from], to, steps * spacing_m);
-  }
+  Walker walker(network, spacing_m, *this);
+  for (const Drive& drive : network.drives) walker.walk(drive);
 }
 
 std::string place_in(const lab::Layout& layout, lab::DeviceNumber device) {

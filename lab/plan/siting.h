@@ -6,8 +6,8 @@
 
 namespace meshtime::planning {
 
-/// There is a device at each junction, and the others share each run evenly. The lab's layout takes every
-/// gap to be the whole spacing, so it is never shorter than the mine.
+/// There is a device at each junction, and the others share each run evenly. The layout has their true
+/// distances.
 struct Siting {
   Siting(const Network& network, double spacing_m);
 
@@ -15,7 +15,7 @@ struct Siting {
     Point position{};
     std::string place;  ///< By the metres along the real tunnel.
   };
-  std::string layout_csv = "tunnel,from,to,length_m\n";
+  std::string layout_csv = "tunnel,from,to,length_m,devices_at_m\n";
   std::vector<Site> sites;  ///< By the layout's numbers.
 };
 

@@ -1,0 +1,31 @@
+# Joining a drawing's lines without losing any
+
+Lines are joined only across gaps, never along themselves, and an assertion balances the metres read against those planned and left out. A plan's layout lists the true place of each device.
+
+## Problem
+
+A junction was every mark that met another, and every mark within twice `--join-m` along one line. That relation is transitive, so a chain of short lines became one junction: 1,869 m were planned as 780.
+
+## Joining
+
+| option | result |
+| --- | --- |
+| Chain lines that share an end, and keep the old rule | Not built alone. It leaves legs between side shots, and lines with a rounding gap, to collapse as before |
+| Chain them, and join the nearest approaches first, passing over any whose two places are already a short walk apart | **Chosen.** The walk is 32 times the gap, and at most 16 m, or four gaps if that is more. Near misses use the same rule, so they do not depend on how a line is cut up |
+
+What failed on the way, all found by the new tests:
+
+- **Chaining two copies of one line** made a path that went out and back, which became a ring of twice the length. A path is now cut where it turns back. That also mends a traverse that is surveyed in and out of a heading.
+- **Twins as two runs between the same junctions** missed a copy that a third line had joined on one side only, which left 0.2 m of error and could leave devices doubled. A twin is now any run that other runs keep beside from end to end. The first guess was that this was the whole cause; 0.15 m remained.
+- **One tolerance for twins** then dropped a run of a decimetre for a detour over the copy. Exact copies now go first, and near ones after.
+
+A change of layer used to get a device. It no longer does, as the same mine on other layers would have had another plan. Names still steer the numbering, so that a ramp keeps one name and one count of metres past its levels.
+
+## True distances
+
+| option | result |
+| --- | --- |
+| Round each gap up to the spacing, as before | 22 neighbours in rooms and pillars, where there are 52 |
+| Give the scenario the mean gap | Not built. It would invent links wherever gaps are longer than the mean |
+| One spacing for each row | Not built. Each run would be a tunnel of its own, and `ramp@900` would be no place |
+| **A column `devices_at_m`** | Every link of the scenario is a link of the drawing. Layouts without the column read as before, so no seeded run moves |
