@@ -29,3 +29,9 @@ A change of layer used to get a device. It no longer does, as the same mine on o
 | Give the scenario the mean gap | Not built. It would invent links wherever gaps are longer than the mean |
 | One spacing for each row | Not built. Each run would be a tunnel of its own, and `ramp@900` would be no place |
 | **A column `devices_at_m`** | Every link of the scenario is a link of the drawing. Layouts without the column read as before, so no seeded run moves |
+
+The model was not fitted again. On the 20 mines of `bench/planning.py --first 1001`, predicted over simulated went from 0.91–1.15 to 0.93–1.10 for the width, from 0.95–1.15 to 0.95–1.14 for the median current, and from 0.78–1.37 to 0.75–1.32 for the p99 current.
+
+## Cost
+
+A comb of 303 km takes 0.5 s of a core as long lines, where it took 1.1 s with more devices. As 337,000 `LINE`s of 0.9 m it takes 2.5 s and gives the same figures; it used to be refused. Each was timed once, on a busy machine.

@@ -183,6 +183,12 @@ TEST(SurveyPoints, HaveTheirHeightsReadOrTheColumnNamed) {
   EXPECT_THAT(refusal([&] { under("Z (ft)"); }), HasSubstr("'Z (ft)' is not in the unit"));
 }
 
+TEST(SurveyPoints, NameOneTunnelHoweverItsAccentsAreEncoded) {
+  const Drawing drawing = read_survey_points("tunnel,x,y\nval\u00E9e,0,0\nvale\u0301e,90,0\n", 1);
+  EXPECT_EQ(read_sensors("name,place,stamps_per_s\ngas,vale\u0301e@30,1\n", drawing).at(0).position,
+            (Point{30, 0, 0}));
+}
+
 TEST(SurveyPoints, InDegreesAreRefusedButALoneShaftIsNot) {
   for (const char* rows :
        {"a,121.45,-30.75,380\na,121.4686,-30.75,132", "a,-30.75,121.45,0\na,-30.76,121.45,0"})

@@ -207,7 +207,7 @@ Point point_at(std::string_view place, const Drawing& drawing) {
   const auto metres =
       at == std::string_view::npos ? std::nullopt : parse_number<double>(trimmed(place.substr(at + 1)));
   if (!metres) throw BadInput(fmt::format("'{}' is not a place: write tunnel@metres", place));
-  const std::string_view name = trimmed(place.substr(0, at));
+  const std::string name = composed(trimmed(place.substr(0, at)));
   if (const auto lines = std::ranges::count(drawing.lines, name, &CentreLine::name); lines != 1)
     throw BadInput(fmt::format("{} lines are called '{}', so '{}' is not one place: give x, y and z", lines,
                                name, place));
@@ -226,7 +226,7 @@ Drawing read_survey_points(std::string_view text, double unit_m) {
   Drawing drawing{.unit_m = unit_m, .notes = table.doubts({"tunnel", "x", "y", "z"})};
   std::map<std::string, std::size_t> numbers;
   table.for_each_row([&](const SheetRow& row) {
-    const std::string name(table.cell(row, "tunnel"));
+    const std::string name = composed(table.cell(row, "tunnel"));
     if (name.empty()) throw BadInput("the row names no tunnel");
     const auto [number, is_new] = numbers.emplace(name, drawing.lines.size());
     if (is_new) drawing.lines.push_back({name});
