@@ -32,6 +32,10 @@ A change of layer used to get a device. It no longer does, as the same mine on o
 
 The model was not fitted again. On the 20 mines of `bench/planning.py --first 1001`, predicted over simulated went from 0.91–1.15 to 0.93–1.10 for the width, from 0.95–1.15 to 0.95–1.14 for the median current, and from 0.78–1.37 to 0.75–1.32 for the p99 current.
 
+It is less good in a crowd. One panel of 82 devices, with junctions 20 m apart, was predicted 41 µs and 1.12 mA, and simulated once at 52 µs and 1.30 mA.
+
+Places are written to the micrometre. To the millimetre, one of 173 seeded mines had a link at the very edge of the range in one drawing and not in another.
+
 ## Cost
 
 A comb of 303 km takes 0.5 s of a core as long lines, where it took 1.1 s with more devices. As 337,000 `LINE`s of 0.9 m it takes 2.5 s and gives the same figures; it used to be refused. Each was timed once, on a busy machine.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <queue>
+#include <tuple>
 #include <utility>
 
 #include "common/base/error.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr std::size_t kMostPairs = 200'000'000;
 constexpr std::size_t kMostApproaches = 2'000'000;
 constexpr std::size_t kMostSteps = 30'000'000;
+constexpr std::size_t kMoreStepsForEachApproach = 100;
 
 [[noreturn]] void refuse_crowd() {
   throw BadInput(
@@ -147,15 +149,17 @@ class Search {
 /// The ways between the marks of some approaches: along the paths, and over the joins so far.
 class Walks {
  public:
-  Walks(std::size_t paths, const std::vector<Approach>& approaches) : numbers_(paths) {
+  Walks(const std::vector<Path>& paths, const std::vector<Approach>& approaches)
+      : numbers_(paths.size()), steps_left_(kMostSteps + kMoreStepsForEachApproach * approaches.size()) {
     for (const Approach& approach : approaches) {
       for (const Mark& mark : {approach.from, approach.to}) numbers_[mark.path].emplace(mark.metres, 0);
     }
-    for (auto& marks : numbers_) {
+    for (std::size_t path = 0; path < paths.size(); ++path) {
       std::optional<double> last_m;
-      for (auto& [metres, number] : marks) {
+      for (auto& [metres, number] : numbers_[path]) {
         number = ways_.size();
         ways_.emplace_back();
+        points_.push_back(paths[path].at(metres));
         if (last_m) link(number - 1, number, metres - *last_m);
         last_m = metres;
       }
@@ -167,21 +171,22 @@ class Walks {
     link(number_of(approach.from), number_of(approach.to), approach.apart_m);
   }
 
+  /// An A* search.
   [[nodiscard]] bool is_short(const Approach& approach) {
-    using Step = std::pair<double, std::size_t>;
+    using Step = std::tuple<double, double, std::size_t>;
     std::priority_queue<Step, std::vector<Step>, std::greater<>> open;
     const std::size_t goal = number_of(approach.to);
     const double most_m = short_walk_m(approach.apart_m);
     ++walks_;
-    for (open.emplace(0, number_of(approach.from)); !open.empty();) {
-      const auto [walked_m, here] = open.top();
+    for (open.emplace(0, 0, number_of(approach.from)); !open.empty();) {
+      const auto [whole_m, walked_m, here] = open.top();
       open.pop();
       if (here == goal) return true;
       if (std::exchange(seen_in_[here], walks_) == walks_) continue;
       for (const auto& [length_m, next] : ways_[here]) {
-        if (++steps_ > kMostSteps) refuse_crowd();
-        if (walked_m + length_m <= most_m && seen_in_[next] != walks_)
-          open.emplace(walked_m + length_m, next);
+        if (--steps_left_ == 0) refuse_crowd();
+        const double least_m = walked_m + length_m + distance_m(points_[next], points_[goal]);
+        if (least_m <= most_m && seen_in_[next] != walks_) open.emplace(least_m, walked_m + length_m, next);
       }
     }
     return false;
@@ -196,9 +201,10 @@ class Walks {
 
   std::vector<std::map<double, std::size_t>> numbers_;
   std::vector<std::vector<std::pair<double, std::size_t>>> ways_;
+  std::vector<Point> points_;
   std::vector<std::size_t> seen_in_;  ///< The last walk that came to each mark.
   std::size_t walks_ = 0;
-  std::size_t steps_ = 0;
+  std::size_t steps_left_;
 };
 
 }  // namespace
@@ -206,7 +212,7 @@ class Walks {
 Meetings meetings_of(const std::vector<Path>& paths, double join_m) {
   std::vector<Approach> approaches = Search(paths, join_m).sweep();
   std::ranges::stable_sort(approaches, {}, &Approach::apart_m);
-  Walks walks(paths.size(), approaches);
+  Walks walks(paths, approaches);
   Meetings meetings;
   for (const Approach& approach : approaches) {
     if (walks.is_short(approach)) continue;

@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::size_t kMostDevices = 30'000;
 
-double to_millimetres(double metres) { return std::round(metres * 1000) / 1000; }
+double to_micrometres(double metres) { return std::round(metres * 1e6) / 1e6; }
 
 /// Walks along the drives. A row of the layout ends with its drive, or at the last device that has its name.
 class Walker {
@@ -66,7 +66,7 @@ class Walker {
     row_->length_m += gap.length_m();
     row_->named_m += gap.length_m();
     if (!to_new_device) return;
-    here_ = fmt::format("{}@{}", row_->name, row_->devices_at_m.emplace_back(to_millimetres(row_->length_m)));
+    here_ = fmt::format("{}@{}", row_->name, row_->devices_at_m.emplace_back(to_micrometres(row_->length_m)));
     siting_.sites.push_back({gap.points().back(), fmt::format("{} at {:.0f} m", row_->name, row_->named_m)});
     if (siting_.sites.size() > kMostDevices) {
       throw BadInput(
@@ -78,7 +78,7 @@ class Walker {
   void end_row(const std::string& to) {
     ensure(row_.has_value(), "a drive has a gap");
     siting_.layout_csv +=
-        fmt::format("{},{},{},{},{}{}\n", row_->name, row_->from, to, to_millimetres(row_->length_m),
+        fmt::format("{},{},{},{},{}{}\n", row_->name, row_->from, to, to_micrometres(row_->length_m),
                     fmt::join(row_->devices_at_m, " "), row_->devices_at_m.empty() ? "none" : "");
     row_.reset();
   }

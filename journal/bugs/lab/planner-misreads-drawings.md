@@ -19,4 +19,4 @@ Found by two testers that had not written the code, one from public reports of o
 
 **Wrong guesses.** `Height` was first to be one more name for `z`. But a file with `Elevation` and the roof's `Height` would then have been refused, so it counts only where nothing better does, with a note. Those about joining are [with the design](../../lab/joining-lines.md#joining).
 
-**Cost.** Plans change: gaps are shorter than the spacing, so devices are rightly given more neighbours and more current. A lone shaft that leans by under a metre, within 360 m of its grid's origin, is taken for degrees.
+**Cost.** Plans change: gaps are shorter than the spacing, so devices are rightly given more neighbours and more current. Of 400 seeded scribbles, 8 are refused as too crowded, six of them with `--join-m 20`. A lone shaft that leans by under a metre, within 360 m of its grid's origin, is taken for degrees.
