@@ -212,6 +212,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Frames between hosts](lab/ferry.md) | Hosts send frames in batches and wait less for each other, which took twelve machines from 0.2 of real time to between 0.57 and 0.85. | Stands. |
 | [Holding devices to "beyond a fall in a minute"](lab/following-each-record.md) | The lab watches each finished write, and calls a stamp clear once two copies have over 20 devices between them. | Stands. |
 | [How the checker decides that intervals agree](lab/checker.md) | One exact pass in order of true time decides whether all intervals fit one time line. | Stands. |
+| [Joining a drawing's lines without losing any](lab/joining-lines.md) | Lines are joined only across gaps, never along themselves, and an assertion balances the metres read against those planned and left out. A plan's layout lists the true place of each device. | Stands. |
 | [Judging the air on mines that it was not tuned on](lab/working-mines.md) | `meshtime-lab mines` draws four shapes of mine, of which 0.4 served only half. | Stands. |
 | [Lanes of tests](lab/lanes-of-tests.md) | The tests run in three lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors. | Stands. |
 | [Linux hosts in the sweep](lab/linux-hosts-in-the-sweep.md) | `sweep --installed` draws the faults of Linux hosts, and leaves the fixed seeds as they are. | Stands. |
@@ -219,7 +220,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Metering a battery in the lab](lab/metering-batteries.md) | The lab charges for the cryptography and listening that it skips, and both its modes agree to about 1%. | Stands. |
 | [One logbook for each host, and the report made afterwards](lab/process-lab-logbook.md) | Each host appends what it saw to a logbook, and the report is made afterwards. | Stands. |
 | [Opponents that are heard](lab/liars.md) | A liar changes each beacon before it is sealed, so that it is heard, and `hunt` searches for the worst. | Stands. |
-| [Planning from the links alone](lab/planning.md) | A model of hops and loads predicts p99 width and median current within 15% on 20 of 20 drawn mines, and finds falls from the links with no geometry. It plans 7,759 devices in 2 s. The p99 current is only good to 37%. | Stands. |
+| [Planning from the links alone](lab/planning.md) | A model of hops and loads predicts p99 width and median current within 15% on 20 of 20 drawn mines, and finds falls from the links with no geometry. It plans 7,759 devices in 2 s. The p99 current is only good to 37%. | replaced for plans, whose layouts now [place each device](lab/joining-lines.md#true-distances). |
 | [Running one mine on many threads](lab/simulator-threads.md) | Regions with their own clocks run one mine on many threads, with the same output on any number. | Stands. |
 | [Six seeds with no time](lab/six-seeds-with-no-time.md) | All six excused seeds have a link that has faded on every channel, and only those are excused now. | Stands. |
 | [Storms that judge something](lab/strict-storms.md) | A storm fails if any check has judged nothing, as four once passed on emptied archives. | Stands. |

@@ -48,6 +48,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A storm dated a new era too late](lab/a-storm-dates-an-era-late.md)
 - [A storm took a clock's rate across a restart](lab/a-storm-takes-a-rate-across-a-restart.md)
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
+- [Survey feet were planned as metres](lab/survey-feet-were-planned-as-metres.md)
+- [The planner misread ordinary drawings, and exited 0](lab/planner-misreads-drawings.md)
 - [X1: mines with channels did not have to mend](lab/x1-mines-with-channels-need-not-mend.md)
 - [X2: the checker accepted a mine that never has a time](lab/x2-checker-accepts-a-mine-with-no-time.md)
 - [X3: excuses that were too wide](lab/x3-excuses-too-wide.md)

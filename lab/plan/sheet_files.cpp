@@ -33,19 +33,22 @@ Title read_title(std::string_view title) {
       {"northing", {"y"}},  {"elevation", {"z"}}, {"rl", {"z"}},          {"east", {"x", 1}},
       {"north", {"y", 1}},  {"elev", {"z", 1}},   {"altitude", {"z", 1}}, {"alt", {"z", 1}},
       {"height", {"z", 3}}, {"sensor", {"name"}}};
-  static const std::map<std::string, double> kUnits{{"m", 1},       {"metres", 1},    {"meters", 1},
-                                                    {"cm", 0.01},   {"mm", 0.001},    {"km", 1000},
-                                                    {"ft", 0.3048}, {"feet", 0.3048}, {"in", 0.0254}};
+  static const std::map<std::string, double> kUnits{
+      {"m", 1},          {"metres", 1},      {"meters", 1},    {"cm", 0.01},    {"mm", 0.001},
+      {"km", 1000},      {"ft", 0.3048},     {"feet", 0.3048}, {"in", 0.0254},  {"foot", 0.3048},
+      {"ftus", 0.3048},  {"usft", 0.3048},   {"sft", 0.3048},  {"ift", 0.3048}, {"yd", 0.9144},
+      {"yards", 0.9144}, {"inches", 0.0254}, {"dm", 0.1}};
   const std::string keyword = as_keyword(title);
   if (kNames.contains(keyword)) return kNames.at(keyword);
   // As in `Elevation (m)`, `RL [AHD]` or `z_ft`.
   const std::vector<std::string> words = words_of(title);
   if (words.empty() || !kNames.contains(words[0])) return {keyword};
-  const auto unit =
-      std::ranges::find_if(words, [](const std::string& word) { return kUnits.contains(word); });
-  const bool has_unit = unit != words.end();
+  // The last, as in `Elevation (in m)`.
+  const auto unit = std::find_if(words.rbegin(), words.rend(),
+                                 [](const std::string& word) { return kUnits.contains(word); });
+  const bool has_unit = unit != words.rend();
   if (words_of(title.substr(0, title.find_first_of("(["))).size() >
-      (has_unit && unit == words.begin() + 1 ? 2U : 1U))
+      (has_unit && unit.base() == words.begin() + 2 ? 2U : 1U))
     return {keyword};
   const Title& known = kNames.at(words[0]);
   return {known.column, known.doubt + 1, has_unit ? std::optional(kUnits.at(*unit)) : std::nullopt};
