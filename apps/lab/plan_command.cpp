@@ -45,7 +45,7 @@ Design design_from_drawing(const PlanArguments& arguments, bool is_dxf) {
   if (!is_dxf && !arguments.layers.empty()) throw BadInput("--layer is for a DXF file");
   const auto unit_m = arguments.units.empty() ? std::nullopt : std::optional(kUnits.at(arguments.units));
   Drawing drawing;
-  const Network network = read_file(arguments.drawing, [&](std::string_view text) {
+  Network network = read_file(arguments.drawing, [&](std::string_view text) {
     drawing =
         is_dxf ? read_dxf(text, unit_m, arguments.layers) : read_survey_points(text, unit_m.value_or(1));
     const std::vector<double>& at = arguments.portal;
@@ -55,8 +55,8 @@ Design design_from_drawing(const PlanArguments& arguments, bool is_dxf) {
   });
   std::vector<Sensor> sensors;
   if (!arguments.sensors.empty())
-    sensors =
-        read_file(arguments.sensors, [&](std::string_view text) { return read_sensors(text, drawing); });
+    sensors = read_file(arguments.sensors,
+                        [&](std::string_view text) { return read_sensors(text, drawing, &network.notes); });
   Design design = design_mine(network, sensors, arguments.demand);
   design.notes.push_back(fmt::format("Sensors: {}.", sensors.size()));
   return design;

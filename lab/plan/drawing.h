@@ -32,7 +32,9 @@ Drawing read_dxf(std::string_view text, std::optional<double> unit_m, const std:
 /// CSV with the columns `tunnel`, `x`, `y` and perhaps `z`.
 Drawing read_survey_points(std::string_view text, double unit_m);
 /// CSV with the columns `name`, `stamps_per_s`, and either `place` or coordinates in the drawing's unit.
-std::vector<Sensor> read_sensors(std::string_view text, const Drawing& drawing);
+/// What it had to guess is added to `notes`.
+std::vector<Sensor> read_sensors(std::string_view text, const Drawing& drawing,
+                                 std::vector<std::string>* notes = nullptr);
 
 /// Whether it is all on one level.
 bool is_flat(const Drawing& drawing);

@@ -137,8 +137,18 @@ class Search {
     if (one.path == other.path && std::abs(metres - approach.to.metres) <= short_walk_m(approach.apart_m))
       return;
     const bool is_end = metres < kSamePointM || metres > paths_[one.path].length_m() - kSamePointM;
-    if (approach.apart_m <= (is_end || crosses ? std::max(kNearlyM, join_m_) : join_m_))
+    if (approach.apart_m <= join_m_ ||
+        (approach.apart_m <= kNearlyM && (is_end || crosses || turns_from(one, other.at(other_share)))))
       found_.push_back(approach);
+  }
+
+  /// Whether the bend at the segment's end is where its path comes nearest to the point.
+  [[nodiscard]] bool turns_from(const Segment& one, const Point& point) const {
+    const Segment next(paths_[one.path], one.path, one.end + 1);
+    const double short_by_m = (one.share_beside(point) - 1) * one.length_m;
+    const double behind_m = -next.share_beside(point) * next.length_m;
+    // Where both are nought, it only runs beside the point.
+    return std::min(short_by_m, behind_m) > -kSamePointM && std::max(short_by_m, behind_m) > kSamePointM;
   }
 
   const std::vector<Path>& paths_;

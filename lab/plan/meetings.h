@@ -24,7 +24,7 @@ struct Approach {
 /// Both leave out places that are a short walk from each other, such as those on each side of a junction.
 struct Meetings {
   std::vector<Approach> joins;   ///< Within `join_m`.
-  std::vector<Approach> misses;  ///< Ends and crossings within `kNearlyM`, the nearest first.
+  std::vector<Approach> misses;  ///< Ends, bends and crossings within `kNearlyM`, the nearest first.
 };
 Meetings meetings_of(const std::vector<Path>& paths, double join_m);
 

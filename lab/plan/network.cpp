@@ -140,18 +140,28 @@ class Joiner {
     rounding_m_ = 4 * kSamePointM * static_cast<double>(same.size() + drawing_.lines.size());
   }
 
-  /// An end that was left free beside another line is refused. Lines may well pass over each other.
+  [[nodiscard]] std::optional<std::size_t> junction_at_end(Mark mark) const {
+    const double length_m = paths_[mark.path].length_m();
+    if (std::min(mark.metres, length_m - mark.metres) >= kSamePointM) return std::nullopt;
+    return ends_[mark.path].at(mark.metres < length_m / 2 ? 0 : 1);
+  }
+
+  /// An end that was left free beside another line is refused. Every other miss is named, as lines may well
+  /// pass over each other.
   void judge_misses(const std::vector<Approach>& misses) {
     std::set<std::size_t> free_ends;
-    std::set<std::string> passes;
+    std::set<std::string> passed;
+    std::vector<std::string> passes;
     std::vector<std::string> ends;
     double widest_m = 0;
     for (const auto& [from, to, apart_m, crosses] : misses) {
       const std::string place = point_text(point_of(from), drawing_);
-      const std::size_t end = ends_[from.path].at(from.metres < paths_[from.path].length_m() / 2 ? 0 : 1);
-      if (crosses) {
-        passes.insert(fmt::format("{} at {}, {:.2f} m from {}", name_of(from), place, apart_m, name_of(to)));
-      } else if (runs_.ways_at(end) == 1 && free_ends.insert(end).second) {
+      const auto end = crosses ? std::nullopt : junction_at_end(from);
+      if (!end || runs_.ways_at(*end) != 1) {
+        if (!passed.insert(place).second) continue;
+        passes.push_back(
+            fmt::format("{} at {}, {:.2f} m from {}", name_of(from), place, apart_m, name_of(to)));
+      } else if (free_ends.insert(*end).second) {
         ends.push_back(
             fmt::format("{} ends at {}, {:.2f} m from {}", name_of(from), place, apart_m, name_of(to)));
         widest_m = apart_m;
@@ -165,8 +175,8 @@ class Joiner {
     }
     if (!passes.empty()) {
       network_.notes.push_back(
-          fmt::format("Lines that cross further apart than --join-m are taken not to meet: {}.",
-                      first_of({passes.begin(), passes.end()}, "; ")));
+          fmt::format("Lines that cross or pass further apart than --join-m are taken not to meet: {}.",
+                      first_of(passes, "; ")));
     }
   }
 

@@ -80,6 +80,25 @@ TEST(Joining, RefusesANearMissHoweverItIsDrawn) {
   EXPECT_THAT(over.notes, Contains(AllOf(HasSubstr("taken not to meet"), HasSubstr("3.00 m from"))));
 }
 
+TEST(Joining, NamesANearMissThatIsNoFreeEnd) {
+  const std::string loop = legs("drive", {{0, 0, 0}, {1000, 0, 0}}) +
+                           legs("loop", {{200, 0, 0}, {200, 300, 0}, {800, 300, 0}, {800, 1, 0}});
+  const std::string bay = legs("bay", {{800, 1, 0}, {810, 9, 0}});
+  std::vector<Point> beside;
+  for (int leg = 0; leg < 50; ++leg) beside.push_back({800.0 + leg, 1, 0});
+  beside.push_back({849, 90, 0});
+  for (const std::string& more : {bay, bay + bay, bay + legs("sump", {{800, 1, 0}, {770, 30, 0}}),
+                                  legs("bay", {{800.2, 1, 0}, {830, 30, 0}})}) {
+    EXPECT_THAT(
+        network_in(dxf(loop + more)).notes,
+        Contains(AllOf(HasSubstr("taken not to meet"), HasSubstr("(800.0, 1.0, 0.0), 1.00 m from drive"))));
+  }
+  EXPECT_THAT(network_in(dxf(loop + legs("loop", beside))).notes,
+              Contains(testing::MatchesRegex(".*not to meet: [^;]*; [^;]*")));
+  const Network joined = network_in(dxf(loop + bay), {}, 1.1);
+  EXPECT_THAT(joined.notes, testing::Not(Contains(HasSubstr("taken not to meet"))));
+}
+
 TEST(Joining, NamesWhatIsDrawnTwiceAndBendsNothingForIt) {
   std::vector<Point> again;
   for (int point = 0; point <= 100; ++point) again.push_back({200 + 2.0 * point, 0.2, 0});
@@ -181,6 +200,21 @@ TEST(SurveyPoints, HaveTheirHeightsReadOrTheColumnNamed) {
               AllOf(Contains(HasSubstr("not used: 'Kote'")), Contains(HasSubstr("'shaft'"))));
   EXPECT_THAT(under("Z error").notes, Contains(HasSubstr("not used: 'Z error'")));
   EXPECT_THAT(refusal([&] { under("Z (ft)"); }), HasSubstr("'Z (ft)' is not in the unit"));
+}
+
+TEST(SurveyPoints, NameATitleThatMayHaveAnUnknownUnit) {
+  const auto drawing = [](std::string_view title) {
+    return read_survey_points(fmt::format("tunnel,x,y,{}\na,0,0,0\na,90,0,9\n", title), 1);
+  };
+  for (const char* title : {"Z (fathoms)", "Elevation [ch]", "Z (')", "RL (м)"}) {
+    const auto named = Contains(HasSubstr(fmt::format("No known unit is in '{}'", title)));
+    EXPECT_THAT(drawing(title).notes, named);
+    std::vector<std::string> notes;
+    read_sensors(fmt::format("name,x,y,{},stamps_per_s\ngas,0,0,0,1\n", title), drawing("z"), &notes);
+    EXPECT_THAT(notes, named);
+  }
+  for (const char* title : {"Z", "Elev.", "Z (metre)", "RL (m AHD)", "z,Depth (fathoms)"})
+    EXPECT_THAT(drawing(title).notes, IsEmpty()) << title;
 }
 
 TEST(SurveyPoints, NameOneTunnelHoweverItsAccentsAreEncoded) {

@@ -24,6 +24,7 @@ struct Title {
   std::string column;
   int doubt = 0;  ///< Of several titles for one column, that with the least is taken.
   std::optional<double> unit_m;
+  bool has_remark = false;  ///< It may be a unit that is not known.
 };
 
 Title read_title(std::string_view title) {
@@ -37,9 +38,10 @@ Title read_title(std::string_view title) {
       {"m", 1},          {"metres", 1},      {"meters", 1},    {"cm", 0.01},    {"mm", 0.001},
       {"km", 1000},      {"ft", 0.3048},     {"feet", 0.3048}, {"in", 0.0254},  {"foot", 0.3048},
       {"ftus", 0.3048},  {"usft", 0.3048},   {"sft", 0.3048},  {"ift", 0.3048}, {"yd", 0.9144},
-      {"yards", 0.9144}, {"inches", 0.0254}, {"dm", 0.1}};
+      {"yards", 0.9144}, {"inches", 0.0254}, {"dm", 0.1},      {"metre", 1},    {"meter", 1}};
   const std::string keyword = as_keyword(title);
-  if (kNames.contains(keyword)) return kNames.at(keyword);
+  const bool has_remark = title.find_first_of("(['\"") != std::string_view::npos;
+  if (kNames.contains(keyword)) return {kNames.at(keyword).column, kNames.at(keyword).doubt, {}, has_remark};
   // As in `Elevation (m)`, `RL [AHD]` or `z_ft`.
   const std::vector<std::string> words = words_of(title);
   if (words.empty() || !kNames.contains(words[0])) return {keyword};
@@ -51,7 +53,8 @@ Title read_title(std::string_view title) {
       (has_unit && unit.base() == words.begin() + 2 ? 2U : 1U))
     return {keyword};
   const Title& known = kNames.at(words[0]);
-  return {known.column, known.doubt + 1, has_unit ? std::optional(kUnits.at(*unit)) : std::nullopt};
+  return {known.column, known.doubt + 1, has_unit ? std::optional(kUnits.at(*unit)) : std::nullopt,
+          has_remark && !has_unit};
 }
 
 class Table {
@@ -101,16 +104,25 @@ class Table {
                : "";
   }
 
-  /// Throws if a title gives its coordinates another unit.
-  void check_unit(double unit_m) const {
+  /// Throws if a title gives its coordinates another unit, and returns a note if one may.
+  [[nodiscard]] std::vector<std::string> check_unit(double unit_m) const {
+    std::vector<std::string> unknown;
     for (const auto& [column, at] : columns_) {
-      const double said_m = read_title(header_.cells[at]).unit_m.value_or(unit_m);
-      if (column == "name" || std::abs(said_m / unit_m - 1) < 1e-4) continue;
+      if (column == "name") continue;
+      const Title title = read_title(header_.cells[at]);
+      if (title.has_remark) unknown.push_back(fmt::format("'{}'", printable(header_.cells[at])));
+      if (std::abs(title.unit_m.value_or(unit_m) / unit_m - 1) < 1e-4) continue;
       throw BadInput(
           fmt::format("the column '{}' is not in the unit of the lines, which is {} m: give --units, "
                       "and all coordinates in that unit",
                       printable(header_.cells[at]), unit_m));
     }
+    if (unknown.empty()) return {};
+    return {
+        fmt::format("No known unit is in {}, so it is taken to be {} m. If it is not, give --units, and all "
+                    "coordinates in "
+                    "that unit.",
+                    fmt::join(unknown, ", "), unit_m)};
   }
 
   /// Says which columns of numbers are not among those `used`, and where the heights are from if that is a
@@ -225,8 +237,8 @@ Point point_at(std::string_view place, const Drawing& drawing) {
 
 Drawing read_survey_points(std::string_view text, double unit_m) {
   const Table table(text, {"tunnel", "x", "y"});
-  table.check_unit(unit_m);
   Drawing drawing{.unit_m = unit_m, .notes = table.doubts({"tunnel", "x", "y", "z"})};
+  std::ranges::move(table.check_unit(unit_m), std::back_inserter(drawing.notes));
   std::map<std::string, std::size_t> numbers;
   table.for_each_row([&](const SheetRow& row) {
     const std::string name = composed(table.cell(row, "tunnel"));
@@ -247,9 +259,11 @@ Drawing read_survey_points(std::string_view text, double unit_m) {
   return drawing;
 }
 
-std::vector<Sensor> read_sensors(std::string_view text, const Drawing& drawing) {
+std::vector<Sensor> read_sensors(std::string_view text, const Drawing& drawing,
+                                 std::vector<std::string>* notes) {
   const Table table(text, {"name", "stamps_per_s"});
-  table.check_unit(drawing.unit_m);
+  const std::vector<std::string> doubts = table.check_unit(drawing.unit_m);
+  if (notes != nullptr) std::ranges::copy(doubts, std::back_inserter(*notes));
   const bool needs_z = !table.has("z") && !is_flat(drawing);
   std::vector<Sensor> sensors;
   std::set<std::string> names;
