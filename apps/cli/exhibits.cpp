@@ -45,6 +45,18 @@ Interval<MeshTime> span_around(const VerifiedRecord& record, Nanos within, const
   return {std::max(when->earliest - within, MeshTime{}), std::min(when->latest + within, MeshTime{kMaxTime})};
 }
 
+/// All the events of a batch came before any of it was signed. `first` is of the earlier entry.
+bool may_be_one_batch(const VerifiedRecord& first, const VerifiedRecord& second) {
+  const Answer& answer = first.stamp().answer;
+  const auto& held_within = first.corroboration.most_backdated;
+  if (!held_within) return true;
+  // That counts from the end of its interval.
+  const Nanos width = std::max(answer.interval ? answer.interval->width() : 0,
+                               answer.group_interval ? answer.group_interval->width() : 0);
+  const Nanos later = second.stamp().answer.counter - answer.counter;
+  return later - later / 1000 <= *held_within + width;
+}
+
 }  // namespace
 
 std::vector<Parameter> with_trust(std::vector<Parameter> parameters) {
@@ -219,15 +231,39 @@ VerifiedRecord Exhibits::open_event(const std::string& name) const {
 
 std::vector<VerifiedRecord> Exhibits::with_its_batch(const VerifiedRecord& record) const {
   std::vector<VerifiedRecord> all{record};
+  const LogId& log = record.entry.log;
   for (std::size_t index = 0; index < record.entry.stamps.size(); ++index) {
     if (index == record.index || record.entry.stamps[index].digest != record.stamp().digest) continue;
-    const StampId id{record.entry.log, record.entry.seq, index};
-    const bool is_archived = archive_ && archive_->volume(id.log.device).entry(id.log, id.seq);
-    all.push_back(is_archived ? open(to_string(id))
-                              : Verifier(roster_).verify(encode_record(record.entry, index), {}));
+    all.push_back(holds(log, record.entry.seq)
+                      ? open(to_string(StampId{log, record.entry.seq, index}))
+                      : Verifier(roster_).verify(encode_record(record.entry, index), {}));
     all.back().disowned = record.disowned;
   }
+  if (!archive_) return all;
+  inquiry::Volume volume = archive_->volume(log.device);
+  // Returns whether the entry is near enough for the batch to go on past it.
+  const auto take = [&](Seq seq) {
+    const auto entry = volume.entry(log, seq);
+    bool is_near = false;
+    for (std::size_t index = 0; entry && index < entry->stamps.size(); ++index) {
+      const Stamp& stamp = entry->stamps[index];
+      if (std::abs(stamp.answer.counter - record.stamp().answer.counter) > inquiry::kAllowedDelay) continue;
+      is_near = true;
+      if (stamp.digest != record.stamp().digest) continue;
+      const std::string id = to_string(StampId{log, seq, index});
+      const VerifiedRecord other = open(id);
+      if (seq < record.entry.seq ? may_be_one_batch(other, record) : may_be_one_batch(record, other))
+        all.push_back(open_event(id));
+    }
+    return is_near;
+  };
+  for (Seq seq = record.entry.seq + 1; take(seq);) ++seq;
+  for (Seq seq = record.entry.seq; seq > 0 && take(seq - 1);) --seq;
   return all;
+}
+
+bool Exhibits::holds(const LogId& log, Seq seq) const {
+  return archive_ && archive_->volume(log.device).entry(log, seq);
 }
 
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {

@@ -63,8 +63,11 @@ class Exhibits {
   [[nodiscard]] VerifiedRecord open(const std::string& name) const;
   /// The same, but for a retry it gives the try that stands for its event in the archive.
   [[nodiscard]] VerifiedRecord open_event(const std::string& name) const;
-  /// It, and the other stamps of the same file in its entry, which every record holds whole.
+  /// It, and the other stamps of the same file in its entry, which every record holds whole. A batch may
+  /// fill several entries, so also those in the archive that may have been handed in with it.
   [[nodiscard]] std::vector<VerifiedRecord> with_its_batch(const VerifiedRecord& record) const;
+  /// Whether there is an archive that has that entry.
+  [[nodiscard]] bool holds(const LogId& log, Seq seq) const;
   [[nodiscard]] std::optional<inquiry::Tries> tries_of(const StampId& stamp) const;
   /// What the archive holds against a record. With none, only the record's own caution.
   [[nodiscard]] inquiry::Judgement judge(const VerifiedRecord& record) const;

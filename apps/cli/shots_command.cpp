@@ -30,10 +30,11 @@ std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& ex
   std::vector<VerifiedRecord> records;
   for (const std::string& given : arguments.list("RECORD"))
     std::ranges::move(exhibits.with_its_batch(exhibits.open_event(given)), std::back_inserter(records));
+  for (const VerifiedRecord& record : records)
+    shots[issuer_now(record.entry, *exhibits.roster())].ids.insert(to_string(record.id()));
   for (const VerifiedRecord& record : records) {
     Shot& shot = shots[issuer_now(record.entry, *exhibits.roster())];
     shot.name = issuer_name(record.entry, *exhibits.roster());
-    shot.ids.insert(to_string(record.id()));
     const Timed timed = exhibits.time(record);
     if (!timed.problems.empty()) throw NotProven(timed.problems[0]);
     Judgement judgement = exhibits.judge(record);
@@ -45,6 +46,10 @@ std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& ex
       shot.fault = "a stamp is in doubt";
     } else if (timed.timing.no_later_than) {
       shot.fault = "a stamp may be a retry, made after the shot";
+    } else if (shot.ids.size() == 1 && record.entry.stamps.size() == kMaxStamps &&
+               !exhibits.holds(record.entry.log, record.entry.seq + 1)) {
+      shot.fault =
+          "its batch may go on in the next entry: give the other end's record, or an archive with it";
     } else if (!in_range(bounds)) {
       shot.fault = by_group ? "a stamp has no group interval" : "a stamp has no mine-wide interval";
     } else {

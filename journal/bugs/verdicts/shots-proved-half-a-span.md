@@ -6,6 +6,6 @@ Found by a reader of the design (a model).
 
 **Cause.** It looked only at the stamps that were named.
 
-**Fix.** It takes every stamp of the same file in that entry. A record holds its whole entry, so that needs no archive. Other entries are not searched, as the same file may stand for another shot.
+**Fix.** It takes every stamp of the same file in that entry. A record holds its whole entry, so that needs no archive. Other entries are [searched too](shots-proved-half-of-a-long-batch.md).
 
 **Test.** `tests/bugs/inquiry/shots_proves_half_a_span.py`.
