@@ -200,6 +200,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   wanted_ = on_disk_ = saved;
   leave_course(wanted_, on_disk_);
   restored_ = true;
+  if (const CalendarWitness* witness = clocks_.calendar.witness) chips_written_ = witness->edition();
   if (saved.leap && saved.by_counter) allow_for_pause(saved.leap->by, now);
 }
 
@@ -340,9 +341,10 @@ void DurableState::time_edge(CalendarTime zero, std::optional<Nanos> lag, Counte
   const bool finer =
       zero_written_ && !edge_.searching() && zero_written_->width() > 4 * zero_to_write(now).width();
   const CalendarWitness* witness = clocks_.calendar.witness;
-  const bool chips_moved = zero_written_ && witness != nullptr && witness->edition() != chips_written_;
-  if (finer || chips_moved || strayed(zero_written_) > 0)
-    dirty_ = dirty_ || (has_battery() && has_instants(wanted_));
+  const bool chips_moved = witness != nullptr && witness->edition() != chips_written_;
+  // Unrated chips time no blackout, but the next start takes a leap that their note lacks for a pause.
+  if (has_battery() ? finer || (zero_written_ && chips_moved) || strayed(zero_written_) > 0 : chips_moved)
+    dirty_ = dirty_ || has_instants(wanted_);
   // Any write takes the place of the instants that it has left on the disk.
   if (witness != nullptr && witness->has_lost_count() && !zero_written_) dirty_ = dirty_ || has_battery();
 }

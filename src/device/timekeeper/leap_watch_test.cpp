@@ -95,6 +95,16 @@ TEST(LeapWatch, BoundsHoldBothAPauseAndNoneIfAllChipsLeapOntoTheirDatesAndNoFeed
   }
 }
 
+TEST(LeapWatch, ANewStartLeavesNoLeapWithoutARuling) {
+  Guests mine(1, 0);
+  mine.leap(1, 60 * kSecond, true);
+  mine.room.run(3 * kSecond);
+  ASSERT_FALSE(mine.chips[0].leap || mine.chips[0].paused);
+  mine.room.change_era(0);
+  mine.room.run(30 * kSecond);
+  EXPECT_TRUE(mine.chips[0].paused.has_value());
+}
+
 TEST(LeapWatch, NeighboursWithNoChipExcludeNoPauseAndAllowForItToo) {
   constexpr Nanos kPause = 20 * kSecond;
   for (const std::uint64_t seed : {1U, 6U, 7U, 12U}) {

@@ -312,6 +312,34 @@ TEST(ChipCalendar, AChipMayStepByATickInABlackoutUnlessItsStepsAreRated) {
   EXPECT_LT(recalled_after(kSecond + kTrimStep, 0).half_width(), 50 * kMillisecond);
 }
 
+TEST(ChipCalendar, AnUnratedChipThatWasRuledToBeSetShowsNoPauseToTheNextStart) {
+  constexpr MineRules kUnrated{.ratings = kRules.ratings};
+  constexpr Nanos kLeap = 60 * kSecond;
+  const auto host = [](Nanos now, Nanos ahead) {
+    return HostReading{
+        {now}, kToday + now + ahead, {{7, "", true, true, kToday + ahead, RawTime{now}, kLag}}};
+  };
+  for (const bool ruled : {false, true}) {
+    ChipCalendar calendar(kUnrated, 1, host(0, 0), {});
+    DurableState durable(kUnrated, {}, calendar.at({}), {calendar.base(), {1, 0}});
+    durable.restore({}, {}, {});
+    durable.remember({Counter{}, {{kToday}, {kToday}}, {kToday}});
+    Bytes disk = durable.poll({}).value();
+    durable.on_saved(true, {});
+    calendar.take(kUnrated, host(2 * kSecond, kLeap), true);
+    ASSERT_TRUE(calendar.take_leap());
+    if (ruled) calendar.rule_on_leap(false);
+    durable.time_edge(calendar.at({}), kLag, {2 * kSecond});
+    disk = durable.poll({2 * kSecond}).value_or(disk);
+
+    const RawTime now{4 * kSecond};
+    ChipCalendar next(kUnrated, 1, host(now.ns, kLeap), {});
+    DurableState restarted(kUnrated, {}, next.at(now), {next.base(), {1, now.ns}});
+    restarted.restore(disk, {}, {});
+    EXPECT_EQ(restarted.carried().value().bounds.width() < kSecond, ruled);
+  }
+}
+
 TEST(ChipCalendar, AnUnratedChipShowsAPauseBetweenTwoStartsBeforeItIsSeenToRun) {
   constexpr MineRules kUnrated{.ratings = kRules.ratings};
   const auto recalled_after = [&](Nanos pause, Nanos date_leap) {
