@@ -19,6 +19,7 @@ from .early import voided_places
 from .events import Event, Evidence
 from .excerpt import Excerpt
 from .excerpt_rows import check_rows
+from .lost_flags import FLAG_MAY_BE_LOST
 from .pages import Page
 from .parted_tries import parted_tries
 from .roster import Roster
@@ -170,8 +171,9 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> tuple[li
     mistakes = timeline.check_csv(rows, page.version)
     page.check_rows(rows)
     doubted = sum(event.doubt for event in events)
-    # The audit judges stamps, and an event can be in doubt though each of its tries is sound.
-    require("IN DOUBT" in page.facts["Audit"] or all(event.other_tries for event in events if event.doubt),
+    # The audit judges stamps, and an event can be in doubt though each of its tries is sound, or for damage.
+    require("IN DOUBT" in page.facts["Audit"]
+            or all(event.other_tries or event.caution.endswith(FLAG_MAY_BE_LOST) for event in events if event.doubt),
             "the audit's verdict hides that some times are in doubt")
     dated = read_countersignature(excerpt.countersignature).unix_seconds if excerpt.countersignature else None
     page.check_cover(text("README.html"), f"{len(rows)}, with {doubted} in doubt", dated)

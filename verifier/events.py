@@ -13,6 +13,7 @@ from .entry import Entry, Stamp, read_entry, read_envelope
 from .excerpt import Excerpt
 from .flags import FlagBook, Occasion, stated_by
 from .hindsight import Clock, Hindsight
+from .lost_flags import FLAG_MAY_BE_LOST, LostFlags
 from .manifest import ALL_TIME, DOUBTS, Finding
 from .names import named
 from .notes import Note, apply_note, covers, estimate, moment_of, open_note, spans_relied_on
@@ -125,6 +126,7 @@ class Evidence:
                             for entries in self._entries.values() for entry in entries[:1]
                             for index, key in keys_in(entry) if version > 3 and self._is_sound(entry, index)),
                            partial(choose if version > 4 else early.choose_try, nearest=cache(nearest)))
+        self._lost_flags = LostFlags(excerpt, self.journals())
         for place, entries in self._entries.items():
             for entry in entries:
                 self._take_stamps(place, entry)
@@ -277,9 +279,11 @@ class Evidence:
             if selected and now in (self._excerpt.devices or [now]):
                 moment = moment_of(stamp, answer)
                 span = early.span(neighbours) if self._early else neighbours.bounds()
+                doubt |= bool(tries.caution)
+                may_lack_flags = self._version > 7 and not doubt and self._lost_flags.may_bear_on(entry)
                 self.events.append(Event(
-                    entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt or bool(tries.caution),
-                    "; ".join(filter(None, [*cautions, tries.caution])),
+                    entry.issuer, place.seq, index, stamp, answer, moment, notes, doubt or may_lack_flags,
+                    "; ".join(filter(None, [*cautions, tries.caution, FLAG_MAY_BE_LOST * may_lack_flags])),
                     issuer.place(entry.roster_version, date and date.earliest, self._version),
                     len(neighbours.vouching), neighbours.vouched, neighbours.most_backdated(),
                     moment._replace(scales=span if neighbours.vouched else (None, None, None)),

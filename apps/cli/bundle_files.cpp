@@ -182,7 +182,8 @@ Bundled describe_excerpt(const Archive& excerpt, std::size_t threads, Edition ed
   const EventQuery query{.selection = cut.selection,
                          .most = kMaxEvents,
                          .threads = threads,
-                         .ended_keys_vouch = edition == Edition::of_0_5};
+                         .ended_keys_vouch = edition == Edition::of_0_5,
+                         .heeds_damage = edition == Edition::current};
   Events events = select_events(excerpt, query);
   PairBook pairs(excerpt, nullptr,
                  edition == Edition::of_0_5   ? Believed::every_link

@@ -44,9 +44,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## The lab
 
 - [A limit on width, held by real daemons on a shared host, failed by chance](lab/width-limit-on-a-shared-host.md)
+- [A near miss of two lines passed in silence](lab/a-near-miss-of-two-lines-passed.md)
 - [A replaying liar crashed as it began](lab/a-replaying-liar-crashes.md)
 - [A storm dated a new era too late](lab/a-storm-dates-an-era-late.md)
 - [A storm took a clock's rate across a restart](lab/a-storm-takes-a-rate-across-a-restart.md)
+- [An unknown unit in a title was passed over](lab/an-unknown-unit-was-passed-over.md)
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
 - [Survey feet were planned as metres](lab/survey-feet-were-planned-as-metres.md)
 - [The planner misread ordinary drawings, and exited 0](lab/planner-misreads-drawings.md)
@@ -625,6 +627,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)
 - [A pause that feeds show is missed, or leaves no time](time/news-of-a-pause-stops-short.md)
 - [A pause that three chips showed is forgotten](time/pause-that-chips-showed-is-forgotten.md)
+- [A ruling on unrated chips was not saved](time/a-ruling-on-unrated-chips-was-not-saved.md)
 - [A shutdown that kills the daemon hides a set chip](time/shutdown-that-kills.md)
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
@@ -708,6 +711,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## Verdicts
 
 - [A backup or a restored archive took no seals](verdicts/backup-lost-its-seals.md)
+- [A bundle dropped the doubt that damage casts](verdicts/a-bundle-dropped-the-doubt-of-damage.md)
 - [A bundle gave a retry as the event](verdicts/bundle-gives-a-retry-as-the-event.md)
 - [A bundle's maker could leave out an event's first try](verdicts/maker-leaves-out-a-first-try.md)
 - [A bundle's maker could rewrite a sealed caution](verdicts/a-bundles-maker-rewrote-a-caution.md)
@@ -897,5 +901,6 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`revoke --all` passed over retired records in silence](verdicts/cover-passes-over-retired-records.md)
 - [`revoke` did not list what an earlier archive holds](verdicts/revoke-hid-an-earlier-archive.md)
 - [`shots` proved half a span](verdicts/shots-proved-half-a-span.md)
+- [`shots` proved half a span of a long batch](verdicts/shots-proved-half-of-a-long-batch.md)
 - [`timeline --json` never said what was missing](verdicts/json-timeline-hides-what-is-missing.md)
 - [`verify` and `compare` were silent about an archive's damage](verdicts/damage-hid-an-accusation.md)

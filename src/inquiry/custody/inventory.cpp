@@ -8,6 +8,7 @@
 #include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
 #include "inquiry/intake/readings.h"
+#include "inquiry/judge/lost_flags.h"
 #include "inquiry/order.h"
 #include "inquiry/timeline/try_book.h"
 
@@ -363,6 +364,7 @@ Stocktake take_stock(const Judge& judge, std::size_t threads, const InventoryVis
   });
   Manifest::Share general{.findings = discreetly(findings_on_sources(archive, judge.flags().stamping()))};
   std::ranges::move(judge.on_files(), std::back_inserter(general.findings));
+  std::ranges::move(LostFlags(judge).for_excerpts(), std::back_inserter(general.findings));
   accounts.give(kWholeArchive.device, general, hidden_by);
   accounts.save();
   if (general.account) manifest.shares[kWholeArchive.device] = std::move(general);

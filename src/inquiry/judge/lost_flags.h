@@ -8,7 +8,8 @@ namespace meshtime::inquiry {
 inline constexpr const char* kFlagMayBeLost =
     "the archive is damaged, so a flag on its issuer may be missing: see `meshtime audit`";
 
-/// Safe from any thread. It reads nothing of an archive that was never damaged.
+/// Safe from any thread. It reads nothing of an archive that was never damaged. An excerpt goes by what
+/// its root says of the archive, and verifier/lost_flags.py must find the same.
 class LostFlags {
  public:
   /// It will be asked only of stamps in the span, if there is one.
@@ -17,20 +18,23 @@ class LostFlags {
   /// Were the issuer faulty, all its neighbours would be sound, so one whose journal is whole for that time
   /// rules it out.
   [[nodiscard]] bool may_bear_on(const Entry& entry) const;
+  /// What a manifest must add to the findings on the archive's files, for an excerpt to answer alike.
+  [[nodiscard]] std::vector<Finding> for_excerpts() const;
 
  private:
   struct Journals {
     std::once_flag judged;
-    bool have_a_loss = false;
+    std::optional<Finding> loss;
     std::once_flag read;
     std::multimap<DeviceId, Vigil> vigils;  ///< By the device that was watched.
   };
 
-  [[nodiscard]] bool has_a_loss(DeviceId device) const;
+  [[nodiscard]] const std::optional<Finding>& loss_of(DeviceId device) const;
   [[nodiscard]] bool has_watched(DeviceId watcher, const LogId& log, const When& when) const;
 
   const Judge& judge_;
   bool has_lost_files_ = false;
+  std::map<DeviceId, Finding> stated_losses_;  ///< By an excerpt's root.
   std::optional<archive::Places> places_;
   std::set<DeviceId> devices_;
   mutable std::map<DeviceId, Journals> journals_;  ///< Empty if nothing was damaged.

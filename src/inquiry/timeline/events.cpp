@@ -160,7 +160,7 @@ class DeviceEvents {
   }
 
   void heed_damage(Event& event, const Entry& entry) const {
-    if (event.timing.in_doubt || !lost_flags_.may_bear_on(entry)) return;
+    if (event.timing.in_doubt || !query_.heeds_damage || !lost_flags_.may_bear_on(entry)) return;
     event.caution.append(event.caution.empty() ? "" : "; ").append(kFlagMayBeLost);
     event.timing.in_doubt = true;
   }

@@ -29,6 +29,7 @@ struct EventQuery {
   std::size_t most = ~std::size_t{0};
   std::size_t threads = 1;
   bool ended_keys_vouch = false;  ///< Only to check a bundle of 0.5, in which they did.
+  bool heeds_damage = true;       ///< False only to check a bundle of 0.7 or earlier.
 };
 
 struct Events {
