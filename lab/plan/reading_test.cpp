@@ -85,6 +85,7 @@ TEST(Joining, NamesANearMissThatIsNoFreeEnd) {
                            legs("loop", {{200, 0, 0}, {200, 300, 0}, {800, 300, 0}, {800, 1, 0}});
   const std::string bay = legs("bay", {{800, 1, 0}, {810, 9, 0}});
   std::vector<Point> beside;
+  beside.reserve(51);
   for (int leg = 0; leg < 50; ++leg) beside.push_back({800.0 + leg, 1, 0});
   beside.push_back({849, 90, 0});
   for (const std::string& more : {bay, bay + bay, bay + legs("sump", {{800, 1, 0}, {770, 30, 0}}),

@@ -5,9 +5,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from case import BLAST, Case, place_key
+from case import BLAST, Case, check_bundle, place_key, rows_of
 from mine import BUILD, ask, run, text
-from segments import forge, spoil
+from segments import drop, forge, spoil
 
 
 def contents(folder: Path) -> dict[Path, bytes]:
@@ -46,6 +46,35 @@ class Damage(Case):
         self.assertIn("no file has the", text("audit", archive, code=1))
         shutil.rmtree(archive / "segments")
         self.assertIn("holds no log at all", text("audit", archive, code=1))
+
+    def test_a_lost_journal_casts_doubt_from_then_on_in_a_mended_archive_and_its_bundles(self) -> None:
+        scenario, layout, mine, archive = map(self.place, ("toml", "layout", "mine", "archive"))
+        layout.write_text("tunnel,from,to,length_m\ndrive,portal,,160\n")
+        scenario.write_text(f'duration_s = 1000\nsettle_s = 90\nlayout = "{layout}"\n'
+                            'load = {stamps_per_s = 0.2, zipf = 0}\n'
+                            'event = [{at_s = 200, do = "stop", devices = [3], for_s = 30}]')
+        done = run(BUILD / "bin/meshtime-lab", "sim", scenario, "--keep-disks", "--threads", 1, "--out", mine)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        text("collect", archive, mine / "devices", "--roster", mine / "roster")
+        numbers = {row["device"]: int(row["id"].split("-")[0]) for row in rows_of(mine / "stamps.csv") if row["id"]}
+        # Only one device keeps a journal. It saw nothing around its restart, and has a gap eight minutes later.
+        drop(archive, lambda each: each.key[:1] == b"E" and each.key[13] == 1
+             and (each.device != numbers["3"] or int.from_bytes(each.key[14:19], "big") == 8))
+        self.assertFalse([row for row in self.timeline(archive, code=1) if row["in_doubt"] == "1"])
+        run(BUILD / "bin/meshtime", "segments", "mend", archive)
+        spoil(archive, numbers["0"])
+        run(BUILD / "bin/meshtime", "segments", "mend", archive)
+        rows = self.timeline(archive, code=1)
+        doubted = [row["time"] for row in rows if row["in_doubt"] == "1" and row["earliest_ns"]]
+        self.assertRegex(min(doubted), "T08:(0[7-9]|1[01]):")
+        for name, span in (("whole", ()), ("late", ("--from", max(doubted)))):
+            bundle = self.place(name)
+            text("bundle", archive, *span, "--out", bundle, code=1)
+            stated = {row["id"]: row["caution"] for row in rows_of(bundle / "timeline.csv")}
+            self.assertEqual(stated, {row["id"]: row["caution"] for row in rows if row["id"] in stated})
+            self.assertIn("a flag on its issuer may be missing", "".join(stated.values()))
+            self.assertRegex(check_bundle(bundle)[1], "^VERIFIED, WITH FAULTS")
+            self.assertNotIn("timeline.csv", text("audit", bundle, code=1))
 
     def test_the_audit_names_each_missing_disk_and_what_no_copy_covers(self) -> None:
         number_of = {row["device"]: int(name.split("-")[0]) for name, row in self.truth.items()}

@@ -1,5 +1,5 @@
-"""Seven hosts with unrated chips and no feed have their dates put a minute forward while their daemons run: first three,
-and then four. Each rules that it was not paused. The four are killed and started before the time is next saved, at the
+"""Seven hosts with unrated chips and no feed have their dates put a minute forward while their daemons run: three, and
+then four. Each rules that it was not paused. The four are killed and started before the time is next saved, at the
 half minute.
 
 Right: the mine keeps its time. With CONTROL=1 they are killed after that.
