@@ -17,6 +17,7 @@ from scipy import ndimage  # type: ignore[import]
 EPOCH, MICROSECOND = datetime.datetime(1970, 1, 1), datetime.timedelta(microseconds=1)
 BLOCKETTES = struct.pack(">HHHHBBBxHH", 64, 48, 1000, 56, 3, 1, 9, 1001, 0)
 SAMPLES_PER_RECORD = 120  # Of 1,024 bytes.
+SPLINE_REACH = 16  # In samples.
 
 
 class Record(NamedTuple):
@@ -71,20 +72,34 @@ def head_like(model: Record, number: int, start_us: int, count: int) -> bytes:
     return bytes(head)
 
 
+def knots(trace: list[Record]) -> Iterator[tuple[int, float, Record]]:
+    """A sample's place in the trace, when it was taken, in periods from the trace's start, and the record that says so.
+
+    Each record gives its first sample. A proven one gives a late one too, if it would rest on an unproven start.
+    """
+    place = 0
+    for each, following in zip(trace, trace[1:] + trace[-1:]):
+        count, taken = len(each.samples) // 4, (each.start_us - trace[0].start_us) * each.rate_hz / 1e6
+        yield place, taken, each
+        if each.quality and not following.quality and (late := count - SPLINE_REACH) > 0:
+            yield place + late, taken + late, each
+        place += count
+
+
 def even(trace: list[Record]) -> Iterator[bytes]:
     samples = numpy.frombuffer(b"".join(each.samples for each in trace), ">i4").astype(float)
     start_us, rate_hz = trace[0].start_us, trace[0].rate_hz
-    # Where each record's first sample is in the trace, and when it was taken, in periods from the trace's start.
-    places = numpy.cumsum([0, *(len(each.samples) // 4 for each in trace[:-1])])
-    times = numpy.array([(each.start_us - start_us) * rate_hz / 1e6 for each in trace])
+    places, taken, sources = zip(*knots(trace))
+    times = numpy.array(taken)
     end = times[-1] + len(samples) - 1 - places[-1]
     grid = numpy.interp(numpy.arange(int(end) + 1), [*times, end], [*places, len(samples) - 1])
     values = ndimage.map_coordinates(samples, [grid], order=5, mode="nearest").astype(">f8")
     for number, first in enumerate(range(0, len(values), SAMPLES_PER_RECORD), 1):
         part = values[first:first + SAMPLES_PER_RECORD]
-        # A sample's place rests on the starts of the records on either side of it.
+        # A sample's place rests on the knots on either side of it.
         before, after = numpy.searchsorted(times, [first, first + len(part) - 1], "right")
-        worst = min(trace[before - 1:after + 1], key=lambda each: each.quality)
+        near: tuple[Record, ...] = sources[before - 1:after + 1]
+        worst = min(near, key=lambda each: each.quality)
         head = head_like(worst, number, start_us + round(first * 1e6 / rate_hz), len(part))
         yield (head + part.tobytes()).ljust(1024, b"\0")
 

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import queue
+import signal
 import sys
 import termios
 import threading
@@ -22,6 +23,7 @@ Arrival = tuple[bytes, meshtime.Moment | None]
 device = meshtime.Client(sys.argv[1])
 out = Path(sys.argv[2])
 arrivals: queue.SimpleQueue[Arrival | None] = queue.SimpleQueue()
+stopping = threading.Event()
 
 
 def listen() -> None:
@@ -30,7 +32,7 @@ def listen() -> None:
     with contextlib.suppress(OSError):
         waiting = int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), sys.byteorder)
     try:
-        for line in sys.stdin.buffer:
+        for line in open(0, "rb", closefd=False):  # Python cannot exit while a thread waits in sys.stdin.
             try:
                 arrivals.put((line, None if waiting > 0 else device.capture()))
             except meshtime.Error:
@@ -38,6 +40,12 @@ def listen() -> None:
             waiting -= len(line)
     finally:
         arrivals.put(None)
+
+
+def stop(*_: object) -> None:
+    """What has been read is still saved, and gets one try at a stamp."""
+    stopping.set()
+    arrivals.put(None)
 
 
 def batches() -> Iterator[list[Arrival]]:
@@ -70,6 +78,8 @@ def stamp_at_last(batch: list[Arrival]) -> dict[int, meshtime.Stamp]:
                     owed[place] = reading, None  # It is in no log, and a restart of the daemon ends its captures.
         except (meshtime.Unreachable, meshtime.InDoubt, meshtime.Refused) as error:
             print(error, file=sys.stderr)
+        if stopping.is_set():
+            break
         if owed:
             time.sleep(1)
     return stamps
@@ -82,6 +92,9 @@ def save(name: str, content: bytes) -> None:
         os.fsync(file.fileno())
 
 
+for ending in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+    if signal.getsignal(ending) != signal.SIG_IGN:
+        signal.signal(ending, stop)
 threading.Thread(target=listen, daemon=True).start()
 first = 1 + max((int(file.stem) for file in out.glob("*.reading") if file.stem.isdecimal()), default=-1)
 for batch in batches():

@@ -2,34 +2,41 @@
 
 When a sample comes proves little of when it was taken. So a record has a timing quality only if one of its lines is
 `SAMPLE TAKEN_NS ERROR_NS`: the driver's reading of CLOCK_MONOTONIC_RAW for that sample, and how far it may be out.
-Any other is dated by its first line's arrival, and marked questionable. So is one in which samples may have been
-lost. A spoilt line is left out. The station is named after the file. It needs no library but meshtime.
+Samples may be lost anywhere, so it must also lie between two such timestamps that agree with the count. Any other is
+marked questionable. A spoilt line is left out. The station is named after the file. It needs no library but meshtime.
 """
 
 import contextlib
 import fcntl
-import itertools
 import math
+import os
 import queue
 import re
+import select
+import signal
 import struct
 import sys
 import termios
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import meshtime
 
 RATE_HZ = 100
 RATE_PPM = 100.0  # How far the digitizer's true rate may be from that.
+HOST_PPM = 201.0  # And that of any device's counter from true.
 LONGEST_SLEW_NS = 50_000_000
 SAMPLES_PER_RECORD = 100
-LONGEST_WAIT_S = 10  # For the timestamp that shows that none of a record's last samples was lost.
+FEWEST_CUT_OUT = 10  # Fewer proven samples are not worth a record of their own.
+LONGEST_WAIT_S = 10  # For the rest of a record, and the timestamp after it. A slow digitizer gets three records' time.
+DAEMON_WAIT_S = 5
 CLOCK_LOCKED = 0x20
 TIME_QUESTIONABLE = 0x80
+T = TypeVar("T")
 
 
 class Line(NamedTuple):
@@ -38,102 +45,194 @@ class Line(NamedTuple):
     error_ns: int = 0
 
 
-class Block(NamedTuple):
+class Timestamp(NamedTuple):
+    sample: int
+    taken_ns: int
+    error_ns: int
+
+
+class Record(NamedTuple):
+    start_ns: int  # POSIX.
+    quality: int
+    samples: list[int]
+
+
+@dataclass
+class Stretch:
+    """The samples from one timestamp to another, where each timestamp agrees with the one before."""
+
+    clock: meshtime.SampleClock
+    first: int
+    last: Timestamp
+    tied: Timestamp | None = None  # The last that the clock has.
+    unseen: int = 0  # How many samples may have been lost since that, within the timestamps' errors.
+    expected: tuple[int, int] | None = None  # The sample after its last proven record, and when that would start.
+
+
+@dataclass
+class Block:
     first: int  # Its first sample's number.
-    lines: list[Line]
-    came: meshtime.Moment | None  # When the first did, if the device saw that.
+    came: meshtime.Moment | None  # When that did, if the device saw it.
     host_ns: int
+    began_s: float  # On the monotonic clock.
     is_after_a_gap: bool  # A spoilt line may have been any number of samples.
+    was_waiting: bool
+    samples: list[int] = field(default_factory=list)
+    timestamps: list[Timestamp] = field(default_factory=list)
+    stretches: list[Stretch] = field(default_factory=list)
+    unseen_ns: int = 0  # How far a loss that is too small to show may have moved its samples.
+
+    @property
+    def end(self) -> int:
+        return self.first + len(self.samples)
 
 
 class Dater:
-    """Gives each record its start, in POSIX nanoseconds, and its timing quality."""
+    """Makes records of blocks, and gives each its start and its timing quality."""
 
     def __init__(self, device: meshtime.Client, rate_hz: int, ppm: float) -> None:
         self.device, self.rate_hz, self.ppm = device, rate_hz, ppm
-        self.waiting: list[Block] = []  # For a later tie.
-        self.start_afresh()
+        meshtime.SampleClock(device, rate_hz, ppm)  # It refuses a bad rating before any sample is read.
+        self.patience_s = max(LONGEST_WAIT_S, 3 * SAMPLES_PER_RECORD / rate_hz)
+        self.waiting: list[Block] = []  # For a later timestamp.
+        self.stretch: Stretch | None = None
+        self.ask_at_s = 0.0
 
-    def start_afresh(self) -> None:
-        self.clock = meshtime.SampleClock(self.device, self.rate_hz, self.ppm)
-        self.tied = -1  # The last sample that is.
-        self.expected_ns: int | None = None  # Where the last record ended, if it was proven.
-
-    def tie(self, sample: int, line: Line) -> bool:
-        """False if the timestamp cannot be right, or samples were lost before it."""
-        assert line.taken_ns is not None
+    def ask(self, question: Callable[[], T]) -> T:
+        """A daemon that hangs gets only half of the time, so that the samples are still written."""
+        if (began_s := time.monotonic()) < self.ask_at_s:
+            raise meshtime.Unreachable("the daemon has just failed to reply")
         try:
-            self.clock.tie(sample, self.device.span_of(time.CLOCK_MONOTONIC_RAW, line.taken_ns, line.error_ns))
-            self.tied = sample
+            return question()
+        except meshtime.Unreachable:
+            self.ask_at_s = 2 * time.monotonic() - began_s
+            raise
+
+    def most_lost(self, earlier: Timestamp, later: Timestamp) -> int | None:
+        """How many samples may have been lost between them. None if they contradict the count."""
+        passed, error = later.taken_ns - earlier.taken_ns, earlier.error_ns + later.error_ns + 2
+        least, most = ((passed + sign * error) * self.rate_hz / 1e9 * (1 + sign * self.ppm / 1e6)
+                       * (1 + sign * HOST_PPM / 1e6) for sign in (-1, 1))
+        count = later.sample - earlier.sample
+        return int(most) - count if least <= count <= most else None
+
+    def follow(self, timestamp: Timestamp) -> Stretch:
+        """The stretch that it ends. This needs no daemon, so a loss shows whatever becomes of that."""
+        stretch = self.stretch
+        if not stretch or (lost := self.most_lost(stretch.last, timestamp)) is None:
+            if stretch and stretch.first < stretch.last.sample:
+                print(f"samples were lost before sample {timestamp.sample}, or a timestamp is wrong", file=sys.stderr)
+            clock = meshtime.SampleClock(self.device, self.rate_hz, self.ppm)
+            self.stretch = Stretch(clock, timestamp.sample, timestamp)
+            return self.stretch
+        in_all = self.most_lost(stretch.tied, timestamp) if stretch.tied else None
+        stretch.unseen = stretch.unseen + lost if in_all is None else min(stretch.unseen + lost, in_all)
+        if stretch.unseen:
+            unseen_ns = stretch.unseen * 10**9 // self.rate_hz + 2 * max(stretch.last.error_ns, timestamp.error_ns)
+            for block in self.waiting:
+                block.unseen_ns = max(block.unseen_ns, unseen_ns)
+        stretch.last = timestamp
+        return stretch
+
+    def tie(self, stretch: Stretch) -> None:
+        sample, taken_ns, error_ns = stretch.last
+        try:
+            self.ask(lambda: stretch.clock.tie(
+                sample, self.device.span_of(time.CLOCK_MONOTONIC_RAW, taken_ns, error_ns), DAEMON_WAIT_S))
+            stretch.tied, stretch.unseen = stretch.last, 0
         except (meshtime.Refused, meshtime.Unreachable):
             pass  # While the device has no time, the digitizer's own crystal carries it.
         except meshtime.BadInput as fault:
             print(f"{fault}. Starting afresh", file=sys.stderr)
-            return False
-        return True
+            stretch.last, self.stretch = stretch.tied or stretch.last, None
 
-    def dated(self, blocks: Iterator[Block]) -> Iterator[tuple[Block, int, int]]:
-        """Each with its start and quality, once it need wait no longer."""
-        for block in blocks:
-            if block.is_after_a_gap:
-                yield from self.release(len(self.waiting))
-                self.start_afresh()
-            yield from self.take(block)
-        yield from self.release(len(self.waiting))
-
-    def take(self, block: Block) -> Iterator[tuple[Block, int, int]]:
+    def take(self, block: Block) -> None:
+        if block.is_after_a_gap:
+            self.stretch = None
         self.waiting.append(block)
-        dated = [each for each in enumerate(block.lines, block.first) if each[1].taken_ns is not None]
-        if not all(self.tie(*each) for each in dated[:1] + dated[1:][-1:]):
-            yield from self.release(len(self.waiting), is_doubted=True)
-            self.start_afresh()
-            self.tie(*dated[-1])
-        while self.waiting:
-            oldest = self.waiting[0]
-            may_be_proven = self.tied >= 0 and any(line.taken_ns is not None for line in oldest.lines)
-            if (may_be_proven and self.tied < oldest.first + len(oldest.lines) - 1
-                    and block.first - oldest.first < LONGEST_WAIT_S * self.rate_hz):
+        block.stretches = [self.stretch] if self.stretch else []
+        for timestamp in block.timestamps:
+            if (stretch := self.follow(timestamp)).first == timestamp.sample:
+                block.stretches.append(stretch)
+            if timestamp in (block.timestamps[0], block.timestamps[-1]):
+                self.tie(stretch)
+
+    def dated(self, blocks: "queue.SimpleQueue[Block | None]") -> Iterator[Record]:
+        """Each record, once it need wait no longer."""
+        while True:
+            left_s = self.waiting[0].began_s + self.patience_s - time.monotonic() if self.waiting else None
+            try:
+                block = blocks.get(timeout=left_s and max(left_s, 0))
+            except queue.Empty:
+                yield from self.release(time.monotonic())
+                continue
+            if not block:
                 break
-            yield from self.release(1)
+            self.take(block)
+            yield from self.release(block.began_s)
+        yield from self.release(math.inf)
 
-    def release(self, count: int, is_doubted: bool = False) -> Iterator[tuple[Block, int, int]]:
-        blocks, self.waiting = self.waiting[:count], self.waiting[count:]
-        for block in blocks:
-            yield block, *self.date(block, is_doubted)
+    def release(self, now_s: float) -> Iterator[Record]:
+        while self.waiting:
+            block = self.waiting[0]
+            if (block.timestamps and self.stretch and self.stretch.last.sample < block.end - 1
+                    and now_s < block.began_s + self.patience_s):
+                return
+            yield from self.records(self.waiting.pop(0))
 
-    def answers(self, block: Block) -> list[meshtime.Answer]:
-        """For its first sample and its last, as far as the driver's timestamps go."""
-        found = []
-        with contextlib.suppress(meshtime.Refused):
-            if any(line.taken_ns is not None for line in block.lines):
-                found.append(self.clock.answer(block.first))
-                found.append(self.clock.answer(block.first + len(block.lines) - 1))
-        return found
+    def records(self, block: Block) -> Iterator[Record]:
+        """It is cut where a stretch begins or ends, so that what is proven keeps its quality."""
+        done = block.first
+        for stretch in block.stretches if block.timestamps else []:
+            first, end = max(block.first, stretch.first), min(block.end, stretch.last.sample + 1)
+            is_worth_it = end - first >= min(FEWEST_CUT_OUT, len(block.samples))
+            if is_worth_it and (part := self.proven(block, stretch, first, end)):
+                if done < first:
+                    yield self.unproven(block, done, first)
+                yield part
+                done = end
+        if done < block.end:
+            yield self.unproven(block, done, block.end)
 
-    def unproven(self, answers: list[meshtime.Answer], block: Block) -> int:
-        with contextlib.suppress(meshtime.Error):
-            answers = answers or (self.device.answers_at([block.came]) if block.came else [])
-        return meshtime.to_posix(answers[0].time_ns) if answers and answers[0].time_ns is not None else block.host_ns
+    def unproven(self, block: Block, first: int, end: int) -> Record:
+        """It goes by the nearest timestamp, or else by the block's arrival."""
+        samples = block.samples[first - block.first:end - block.first]
+        for stretch in sorted(block.stretches if block.timestamps else [],
+                              key=lambda each: max(each.first - first, first - each.last.sample)):
+            with contextlib.suppress(meshtime.Error):
+                if (guess := stretch.clock.answer(first).time_ns) is not None:
+                    return Record(meshtime.to_posix(guess), 0, samples)
+        came_ns = block.host_ns
+        if block.came and (block.timestamps or not block.was_waiting):
+            moments = [block.came]
+            with contextlib.suppress(meshtime.Error):
+                if (guess := self.ask(lambda: self.device.answers_at(moments, DAEMON_WAIT_S))[0].time_ns) is not None:
+                    came_ns = meshtime.to_posix(guess)
+        return Record(came_ns + (first - block.first) * 10**9 // self.rate_hz, 0, samples)
 
-    def date(self, block: Block, is_doubted: bool) -> tuple[int, int]:
-        """Quality is 100 if every sample is proven within 10 us of UTC, 20 less for each tenfold, and 0 if unproven."""
-        answers = self.answers(block)
-        expected, self.expected_ns = self.expected_ns, None
-        if is_doubted or not (answers[1:] and (head := answers[0].utc_interval) and (tail := answers[1].utc_interval)):
-            return self.unproven(answers, block), 0
+    def proven(self, block: Block, stretch: Stretch, first: int, end: int) -> Record | None:
+        """Quality is 100 if every sample is proven within 10 us of UTC, and 20 less for each tenfold."""
+        assert stretch.first <= first < end <= stretch.last.sample + 1
+        try:
+            answers = stretch.clock.answer(first), stretch.clock.answer(end - 1)
+        except meshtime.Refused:
+            return None
+        if not ((head := answers[0].utc_interval) and (tail := answers[1].utc_interval)):
+            return None
         guess = answers[0].time_ns
         start = sum(head) // 2 if guess is None else meshtime.to_posix(guess)
         start = min(max(start, head.earliest_ns), head.latest_ns)
         # Readers break a trace at a jump of half a sample, so a small correction is spread over some records.
-        if expected is not None and abs(start - expected) < LONGEST_SLEW_NS:
+        if stretch.expected and stretch.expected[0] == first and abs(start - stretch.expected[1]) < LONGEST_SLEW_NS:
             step = 10**9 // self.rate_hz // 4
-            start = min(max(start, expected - step), expected + step)
-        end = start + (len(block.lines) - 1) * 10**9 // self.rate_hz
-        self.expected_ns = start + len(block.lines) * 10**9 // self.rate_hz
+            start = min(max(start, stretch.expected[1] - step), stretch.expected[1] + step)
+        last = start + (end - first - 1) * 10**9 // self.rate_hz
+        stretch.expected = end, start + (end - first) * 10**9 // self.rate_hz
         # A record's start is in whole microseconds, and a sample between the two ends may stray from their line.
-        doubt = max(abs(edge - stated) for stated, edges in ((start, head), (end, tail)) for edge in edges)
-        doubt += 1000 + math.ceil((end - start) * self.ppm / 2e6)
-        return start, max(int(100 - 20 * math.log10(max(doubt, 10_000) / 10_000)), 0)
+        doubt = max(abs(edge - stated) for stated, edges in ((start, head), (last, tail)) for edge in edges)
+        doubt += 1000 + math.ceil((last - start) * self.ppm / 2e6) + block.unseen_ns
+        quality = max(int(100 - 20 * math.log10(max(doubt, 10_000) / 10_000)), 0)
+        return Record(start, quality, block.samples[first - block.first:end - block.first])
 
 
 def record(number: int, station: bytes, start_ns: int, quality: int, rate_hz: int, samples: list[int]) -> bytes:
@@ -159,37 +258,75 @@ def parsed(words: list[str]) -> Line | None:
     return None
 
 
-def arrivals() -> Iterator[tuple[Line | None, bool]]:
-    """Each line, and whether it was waiting at the start. Nothing says when such a one came."""
-    waiting = 0
+def unread_bytes() -> int:
     with contextlib.suppress(OSError):
-        waiting = int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), sys.byteorder)
-    for line in open(0, "rb", closefd=False):
-        if words := line.decode("utf-8-sig", "replace").split():
-            yield parsed(words), waiting > 0
-        waiting -= len(line)
+        return int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), sys.byteorder)
+    return 0
 
 
-def listen(device: meshtime.Client, blocks: "queue.SimpleQueue[Block | None]") -> None:
+def stop_signals() -> int:
+    """A descriptor that can be read once the recorder has been told to stop."""
+    told, tell = os.pipe2(os.O_NONBLOCK)
+    signal.set_wakeup_fd(tell)
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        if signal.getsignal(number) != signal.SIG_IGN:
+            signal.signal(number, lambda *_: None)
+    return told
+
+
+class Listener:
     """It does nothing but read and capture, so that no sample waits undated behind the daemon or the disk."""
-    try:
-        samples, first, is_after_a_gap = arrivals(), 0, False
-        for line, was_waiting in samples:
-            if not line:
-                is_after_a_gap = True
-                continue
-            moment, host_ns, lines = None, time.time_ns(), [line]
+
+    def __init__(self, device: meshtime.Client, patience_s: float) -> None:
+        self.device, self.patience_s = device, patience_s
+        self.blocks: queue.SimpleQueue[Block | None] = queue.SimpleQueue()
+        self.block: Block | None = None
+        self.count, self.is_after_a_gap = 0, False
+        self.waiting = unread_bytes()  # Nothing says when these came.
+
+    def hand_over(self) -> None:
+        if self.block:
+            self.blocks.put(self.block)
+        self.block = None
+
+    def take(self, text: bytes) -> None:
+        was_waiting, self.waiting = self.waiting > 0, self.waiting - len(text) - 1
+        if not (words := text.decode("utf-8-sig", "replace").split()):
+            return
+        if not (line := parsed(words)):
+            self.is_after_a_gap = True
+            self.hand_over()
+            return
+        if not self.block:
+            self.block = Block(self.count, None, time.time_ns(), time.monotonic(), self.is_after_a_gap, was_waiting)
             with contextlib.suppress(meshtime.Error):
-                moment = device.capture()
-            for line, _ in itertools.islice(samples, SAMPLES_PER_RECORD - 1):
-                if not line:
-                    break
-                lines.append(line)
-            undated = was_waiting and all(each.taken_ns is None for each in lines)
-            blocks.put(Block(first, lines, None if undated else moment, host_ns, is_after_a_gap))
-            first, is_after_a_gap = first + len(lines), not line
-    finally:
-        blocks.put(None)
+                self.block.came = self.device.capture()
+        self.block.samples.append(line.value)
+        if line.taken_ns is not None:
+            self.block.timestamps.append(Timestamp(self.count, line.taken_ns, line.error_ns))
+        self.count, self.is_after_a_gap = self.count + 1, False
+        if len(self.block.samples) == SAMPLES_PER_RECORD:
+            self.hand_over()
+
+    def listen(self, stop: int) -> None:
+        """Told to stop, it still takes the whole lines that a pipe holds."""
+        try:
+            rest, ready = b"", list[int]()
+            while stop not in ready:
+                left_s = max(self.block.began_s + self.patience_s - time.monotonic(), 0) if self.block else None
+                ready = select.select([0, stop], [], [], left_s)[0]
+                if 0 in ready:
+                    if not (more := os.read(0, 1 << 20)):
+                        self.take(rest)
+                        break
+                    *lines, rest = (rest + more).split(b"\n")
+                    for text in lines:
+                        self.take(text)
+                if self.block and time.monotonic() >= self.block.began_s + self.patience_s:
+                    self.hand_over()
+        finally:
+            self.hand_over()
+            self.blocks.put(None)
 
 
 def main() -> None:
@@ -198,11 +335,11 @@ def main() -> None:
         sys.exit("the rate must be from 1 to 32767 Hz")
     dater = Dater(device, rate_hz, float(sys.argv[4]) if sys.argv[4:] else RATE_PPM)
     station = re.sub("[^A-Z0-9]", "", Path(sys.argv[2]).stem.upper())[-5:].encode() or b"MINE"
-    blocks: queue.SimpleQueue[Block | None] = queue.SimpleQueue()
-    threading.Thread(target=listen, args=(device, blocks), daemon=True).start()
+    listener = Listener(device, dater.patience_s)
     with open(sys.argv[2], "ab", buffering=0) as file:
-        for number, (block, start_ns, quality) in enumerate(dater.dated(iter(blocks.get, None)), 1):
-            file.write(record(number, station, start_ns, quality, rate_hz, [line.value for line in block.lines]))
+        threading.Thread(target=listener.listen, args=(stop_signals(),), daemon=True).start()
+        for number, (start_ns, quality, samples) in enumerate(dater.dated(listener.blocks), 1):
+            file.write(record(number, station, start_ns, quality, rate_hz, samples))
 
 
 if __name__ == "__main__":

@@ -189,10 +189,11 @@ class ConsumerTest(FeedTest):
             samples.write(b"0\n" * 100)
             child = subprocess.Popen([sys.executable, SOURCE / "examples/miniseed.py", device, trace], stdin=stdin)
             until(lambda: trace.exists() and trace.stat().st_size, "the example to listen")
-            # The driver dates one sample of the first record, which it hands over late, and none of the second.
+            # The driver dates both ends of the first record, which it hands over late, and none of the second.
             self.taken = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
-            time.sleep(0.3)
-            lines = (f"{-sample} {self.taken} 5000" if sample == 2 else str(-sample) for sample in range(150))
+            time.sleep(1.3)
+            lines = (f"{-sample} {self.taken + sample * 10**7} 5000" if sample in (0, 99) else str(-sample)
+                     for sample in range(150))
             samples.write("\n".join(lines).encode())
         self.assertEqual(child.wait(), 0)
         early, *records = (line.split() for line in must(self.folder / "read", trace).splitlines())
@@ -209,7 +210,7 @@ class ConsumerTest(FeedTest):
         self.assertTrue(self.served(port))
 
         first, second = self.record_miniseed(mine.devices[0])
-        began, claimed_ns = true_posix_ns(self.taken) + ahead - 20_000_000, 10_000 * 10 ** ((100 - int(first[5])) / 20)
+        began, claimed_ns = true_posix_ns(self.taken) + ahead, 10_000 * 10 ** ((100 - int(first[5])) / 20)
         self.assertLessEqual(abs(int(first[1]) * 1000 - began), claimed_ns)
         self.assertTrue(int(first[1]) * 1000 < int(second[1]) * 1000 < true_posix_ns() + ahead + 1e7)
         self.assertEqual(second[5:], ["0", "128"], "nothing says how long those samples took to come")

@@ -40,16 +40,17 @@ def taken_ns(sample: float) -> int:
 
 
 def digitize(out: Path, device: Path, began: int) -> None:
-    """Each sample's value is its number. A block is handed over after its last, which the driver dates."""
+    """Each sample's value is its number. A block is handed over after its last. The driver dates that, and sample 0."""
     draw = random.Random(1)
     with subprocess.Popen([sys.executable, SOURCE / "examples/miniseed.py", device, out, str(RATE_HZ), "50"],
                           stdin=subprocess.PIPE, bufsize=0) as writer:
         assert writer.stdin
+        opening = b"0 %d %d\n" % (began, ERROR_NS)
         for first in range(0, SECONDS * RATE_HZ, BLOCK):
             last = min(first + BLOCK, SECONDS * RATE_HZ) - 1
             time.sleep(max(0, began + taken_ns(last) + 10 * ERROR_NS - raw_ns()) / 1e9)
             dated = b"%d %d %d\n" % (last, began + taken_ns(last) + draw.randint(-ERROR_NS, ERROR_NS), ERROR_NS)
-            writer.stdin.write(b"".join(b"%d\n" % each for each in range(first, last)) + dated)
+            writer.stdin.write(b"".join(b"%d\n" % each if each else opening for each in range(first, last)) + dated)
 
 
 def check(data: bytes, began: int) -> list[float]:

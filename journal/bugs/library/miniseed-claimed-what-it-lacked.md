@@ -12,6 +12,6 @@ Found by a tester that had not written the code (a model). A reviewer added that
 
 Marking only the record that has the refused tie passes the finder's case. It fails when the driver dates each record's first sample, as the loss then lies in the record before. Hence the wait.
 
-**Cost.** A record is written one timestamp later. If none comes for 10 s, or the input ends, it rests on the assumption that no sample was lost. `even_trace.py` no longer needs ObsPy.
+**Cost.** A record is written one timestamp later. If none comes for 10 s, or the input ends, it rested on the assumption that no sample was lost, [which was wrong too](miniseed-missed-a-loss.md). `even_trace.py` no longer needs ObsPy.
 
 **Test.** `tests/instruments/spoilt_samples.py`, with four ways of dating.
