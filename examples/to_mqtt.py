@@ -3,10 +3,12 @@
 
 Messages wait in CURSOR_FILE.outbox until the broker has them, and alarms go first. A crash repeats those that were on
 their way, under the same ids. A later verdict on any event goes to mine/doubts/DEVICE, with the event's id.
+A backlog is paced, as a broker drops unsaid what its subscribers are too slow for.
 """
 
 import argparse
 import json
+import math
 import os
 import queue
 import secrets
@@ -28,6 +30,9 @@ except ImportError:
 
 KINDS = ("alarms", "doubts", "readings")
 MOST_IN_FLIGHT = 100
+# Brokers commonly queue 1,000 messages for a subscriber. So many may be sent ahead of the pace, or so many alarms more.
+BURST, ALARMS_BURST = 250, 650
+CATCH_UP = 25.0  # Messages a second, beyond the mine's own rate.
 REST_S = 2
 PATIENCE_S = 15  # For any answer of the broker's.
 UNHEARD_FOR_S = 600  # So long an alarm is repeated while it has no subscriber.
@@ -40,6 +45,46 @@ class Message(NamedTuple):
     topic: str
     text: str
     unheard_since: float | None
+
+
+class Tally:
+    """Counts events by the ten seconds."""
+
+    def __init__(self) -> None:
+        self.counts: dict[int, int] = {}
+
+    def add(self, second: float) -> None:
+        self.counts[int(second // 10)] = self.counts.get(int(second // 10), 0) + 1
+        if len(self.counts) > 1000:
+            del self.counts[next(iter(self.counts))]
+
+    def steady_rate(self, second: float) -> float:
+        """What three of the last four spans reached, of 10 s, a minute or ten. One burst or lull changes nothing."""
+        past = [self.counts.get(int(second // 10) - back, 0) for back in range(1, 241)]
+        return max(sorted(sum(past[turn * span:(turn + 1) * span]) for turn in range(4))[1] / (10 * span)
+                   for span in (1, 6, 60))
+
+
+class Pace:
+    """MQTT tells a publisher nothing of a subscriber's queue. Any subscriber must keep up with the mine, though, so
+    messages go only a little faster than the mine makes them."""
+
+    def __init__(self, catch_up: float, now: float) -> None:
+        self.catch_up, self.credit, self.credited_at = catch_up, float(BURST), now
+        # An old backlog comes fast and was made slowly, and a past surge was made fast and comes no more.
+        self.came, self.made, self.made_at, self.noted_at = Tally(), Tally(), 0.0, now
+
+    def note(self, made_ns: int | None, now: float) -> None:
+        self.made_at = self.made_at + now - self.noted_at if made_ns is None else made_ns / 1e9
+        self.noted_at = now
+        self.came.add(now)
+        self.made.add(self.made_at)
+
+    def allowed(self, now: float) -> tuple[int, int]:
+        """How many messages may go, and how many of those need not be alarms."""
+        rate = 1.25 * min(self.came.steady_rate(now), self.made.steady_rate(self.made_at)) + self.catch_up
+        self.credit, self.credited_at = min(self.credit + rate * (now - self.credited_at), BURST), now
+        return max(math.floor(self.credit) + ALARMS_BURST, 0), max(math.floor(self.credit), 0)
 
 
 class Outbox:
@@ -63,18 +108,22 @@ class Outbox:
         if self.saved not in (saved, self.delivered_to()):
             self.rows.execute("DELETE FROM waiting")
             self.read = self.saved
+        self.save_at = 0.0
         self.rests_until = dict.fromkeys(KINDS, 0.0)
 
-    def add(self, event: dict[str, Any]) -> None:
+    def add(self, event: dict[str, Any]) -> bool:
+        """False if it is passed over."""
         kind = "doubts" if event["kind"] != "event" else "alarms" if event["urgent"] else "readings"
-        if kind != "readings" or event["data"] is not None:
-            # By number, as a name could hold a topic's wildcards.
-            self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?)", (
-                kind, f"mine/{kind}/{event['device']}", message_of(event), event.get("event", event["id"]), self.read))
-            self.read = event["cursor"]
+        if kind == "readings" and event["data"] is None:
+            return False
+        # By number, as a name could hold a topic's wildcards.
+        self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?)", (
+            kind, f"mine/{kind}/{event['device']}", message_of(event), event.get("event", event["id"]), self.read))
+        self.read = event["cursor"]
+        return True
 
-    def next(self, busy: set[int], most: int) -> list[Message]:
-        """Alarms get the places first. No verdict passes an earlier word on its event."""
+    def next(self, busy: set[int], most: int, most_but_alarms: int) -> list[Message]:
+        """Alarms get the places first, and then verdicts. No verdict passes an earlier word on its event."""
         def some(kind: str, least: float, greatest: float) -> list[Message]:
             return [Message(*row) for row in self.rows.execute("""
                 SELECT number, kind, topic, text, unheard_since FROM waiting AS this
@@ -82,10 +131,11 @@ class Outbox:
                 AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
                 ORDER BY due, number LIMIT ?""", (kind, least, greatest, most + len(busy))) if row[0] not in busy]
         now, found = time.monotonic(), []
-        for kind in KINDS:
+        for kind in KINDS if most_but_alarms else KINDS[:1]:
             found += some(kind, 0, 0) + (some(kind, 1e-9, now) if now >= self.rests_until[kind] else [])
-        found.sort(key=lambda each: 0 if each.kind == "alarms" else each.number)
-        return sorted(found[:most])
+        found.sort(key=lambda each: (KINDS.index(each.kind), 0 if each.kind == "alarms" else each.number))
+        return sorted(each for place, each in enumerate(found[:most])
+                      if each.kind == "alarms" or place < most_but_alarms)
 
     def remove(self, message: Message) -> None:
         self.rows.execute("DELETE FROM waiting WHERE number = ?", (message.number,))
@@ -102,11 +152,11 @@ class Outbox:
         return cursor
 
     def save(self) -> None:
-        if not self.rows.in_transaction:
-            return
-        self.rows.execute("REPLACE INTO place(rowid, read, saved) VALUES(1, ?, ?)", (self.read, self.saved))
-        self.rows.commit()
-        if (cursor := self.delivered_to()) and cursor != self.saved:
+        """The cursor's file waits for the disk, so it gets at most a tenth of the time."""
+        if self.rows.in_transaction:
+            self.rows.execute("REPLACE INTO place(rowid, read, saved) VALUES(1, ?, ?)", (self.read, self.saved))
+            self.rows.commit()
+        if (began := time.monotonic()) >= self.save_at and (cursor := self.delivered_to()) and cursor != self.saved:
             draft = self.cursor_file.with_name(self.cursor_file.name + ".new")
             with draft.open("w") as file:
                 file.write(cursor)
@@ -116,6 +166,7 @@ class Outbox:
             self.saved = cursor
             self.rows.execute("UPDATE place SET saved = ?", (cursor,))
             self.rows.commit()
+            self.save_at = began + 10 * (time.monotonic() - began)
 
 
 def outbox_of(cursor_file: Path) -> Path:
@@ -149,8 +200,8 @@ def read_reasons(link: socket.socket, reasons: dict[int, int]) -> None:
 class Broker:
     """It keeps trying, and says when its state changes. It has no thread, so it cannot fail unseen."""
 
-    def __init__(self, options: argparse.Namespace, outbox: Outbox) -> None:
-        self.options, self.outbox = options, outbox
+    def __init__(self, options: argparse.Namespace, outbox: Outbox, pace: Pace) -> None:
+        self.options, self.outbox, self.pace = options, outbox, pace
         self.password = options.password_file and options.password_file.read_text("utf-8-sig").rstrip("\r\n")
         self.tls = ssl.create_default_context(cafile=options.ca_file) if options.tls else None
         if self.tls and options.cert_file:
@@ -212,18 +263,22 @@ class Broker:
         self.heard_at, self.is_wary = time.monotonic(), False
         self.settle(self.in_flight.pop(packet), self.reasons.pop(packet, 0))
 
+    def put_off(self, message: Message, wait_s: float = REST_S) -> None:
+        self.pace.credit += 1  # It is in no subscriber's queue.
+        self.outbox.put_off(message, wait_s)
+
     def settle(self, message: Message, reason: int) -> None:
         topic, now = message.topic, time.time()
         if reason >= FIRST_REFUSAL:
             length = " for their length" if reason == TOO_LARGE else ""
             self.report(topic, f"it refuses messages to {topic}{length}, with MQTT's reason code {reason}")
-            return self.outbox.put_off(message)
+            return self.put_off(message)
         self.report(topic, "")
         self.report(message.kind, f"nobody subscribes to mine/{message.kind}" if reason == NO_SUBSCRIBER else "")
         if reason == NO_SUBSCRIBER and message.kind == "alarms":
             since = message.unheard_since or now
             if 0 <= now - since < UNHEARD_FOR_S:
-                return self.outbox.put_off(message._replace(unheard_since=since), min((now - since) / 4, 20))
+                return self.put_off(message._replace(unheard_since=since), min((now - since) / 4, 20))
             self.report(topic, f"no subscriber came for this alarm, which is given up: {message.text}")
         self.outbox.remove(message)
 
@@ -234,8 +289,11 @@ class Broker:
             return time.sleep(wait_s)
         if self.places and not self.in_flight:
             self.heard_at = time.monotonic()
-        free = min(self.places, 1 if self.is_wary else MOST_IN_FLIGHT) - len(self.in_flight)
-        for message in self.outbox.next({each.number for each in self.in_flight.values()}, free) if free > 0 else []:
+        most, most_but_alarms = self.pace.allowed(time.monotonic())
+        most = min(most, min(self.places, 1 if self.is_wary else MOST_IN_FLIGHT) - len(self.in_flight))
+        busy = {each.number for each in self.in_flight.values()}
+        for message in self.outbox.next(busy, most, most_but_alarms) if most > 0 else []:
+            self.pace.credit -= 1
             if len(message.topic) + len(message.text) + 10 > self.largest:
                 self.settle(message, TOO_LARGE)
             else:
@@ -281,7 +339,11 @@ def read_options() -> argparse.Namespace:
     parser.add_argument("--ca-file", help="trust these certificates, and not the host's")
     parser.add_argument("--cert-file", help="this client's certificate")
     parser.add_argument("--key-file", help="its key, unless that is in the same file")
+    parser.add_argument("--catch-up", type=float, default=CATCH_UP, metavar="RATE",
+                        help="how many messages a second every subscriber can take beyond the mine's own (%(default)g)")
     options = parser.parse_args()
+    if not 1 <= options.catch_up < math.inf:
+        parser.error("--catch-up must be a number, and at least 1")
     files = {"--ca-file": options.ca_file, "--cert-file": options.cert_file, "--key-file": options.key_file}
     for name, file in files.items():
         if file and not (os.path.isfile(file) and os.access(file, os.R_OK)):
@@ -311,8 +373,8 @@ def read_events(archive: str, cursor: str | None, events: "queue.Queue[dict[str,
 def main() -> None:
     options = read_options()
     try:
-        outbox = Outbox(options.cursor_file)
-        broker, events = Broker(options, outbox), queue.Queue[dict[str, Any] | Exception](1000)
+        outbox, pace = Outbox(options.cursor_file), Pace(options.catch_up, time.monotonic())
+        broker, events = Broker(options, outbox, pace), queue.Queue[dict[str, Any] | Exception](1000)
         threading.Thread(target=read_events, args=(options.archive, outbox.read, events), daemon=True).start()
         while True:
             for event in (events.get() for _ in range(events.qsize())):
@@ -320,7 +382,8 @@ def main() -> None:
                     sys.exit(f"{event}. To begin again, delete {options.cursor_file} and its .outbox files")
                 if isinstance(event, Exception):
                     raise event
-                outbox.add(event)
+                if outbox.add(event) and event["kind"] == "event":
+                    pace.note(event["latest_ns"], time.monotonic())
             broker.run(0.02 if events.empty() else 0)
             outbox.save()
     except sqlite3.Error as failure:

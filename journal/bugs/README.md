@@ -115,11 +115,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
 - [Python printed a range that missed UTC, and four smaller slips](library/five-slips-of-the-clients.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
+- [R2002: The MQTT bridge flooded its broker's queue](library/r2002-the-bridge-flooded-its-broker.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
 - [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
 - [The examples dated waiting input late](library/examples-dated-waiting-input-late.md)
+- [The miniSEED recorder held its last record for good, and lost it to a signal](library/miniseed-held-its-last-record.md)
 - [The stream doubted sound events, repeated one, and pinned retired files](library/small-faults-of-the-stream.md)
 - [Threads with alarms shut each other out](library/alarm-threads-shut-each-other-out.md)
 - [Three faults in placing a driver's timestamp](library/timestamps-of-steered-clocks.md)
@@ -127,6 +129,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`stamp`, `get`, the libraries and the bridge hid a possible retry](library/possible-retry-was-hidden.md)
 - [`wait` assured what clients could not read](library/assured-but-not-published.md)
 - [miniSEED records claimed a quality that they lacked, and spoilt input ended the recording](library/miniseed-claimed-what-it-lacked.md)
+- [miniSEED records kept their quality over a loss that no tie saw](library/miniseed-missed-a-loss.md)
 
 ## Operating a mine
 

@@ -24,7 +24,7 @@ An alarm with no subscriber is not repeated for ever, as a broker may say so of 
 
 A bridge with no user now tries MQTT 5 first. At first it fell back on 3.1.1 after any failed connection. Another tester hung the broker for 25 s, and the bridge then spoke 3.1.1 for good, and lost an alarm. It now falls back only after three refusals in a row, for one connection, and says so (`clients/bridge_falls_back_and_loses_an_alarm.py`).
 
-**The speed has a cost, which is open as R2002.** With a backlog of 4,000 and a subscriber that takes 20 ms a message, a default Mosquitto's queue of 1,000 overflows, and half of ten alarms were dropped. The old bridge was too slow for that over a long link, where its alarms waited for minutes instead. The broker acknowledges what it drops, so the bridge cannot see it. No fix was tried. Next: pace a backlog of readings to a little over the rate at which they came.
+**The speed had a cost, R2002.** With a backlog of 4,000 and a subscriber that takes 20 ms a message, a default Mosquitto's queue of 1,000 overflows, and half of ten alarms were dropped. The old bridge was too slow for that over a long link, where its alarms waited for minutes instead. The broker acknowledges what it drops, so the bridge cannot see it. It now [paces a backlog](r2002-the-bridge-flooded-its-broker.md).
 
 ## The reason codes
 
