@@ -281,6 +281,8 @@ class Follower {
       warn(
           "the cursor's doubts are not on file, so each that stands is told again, and none that has ended "
           "is taken back");
+    // No line may follow, and by the next run the doubts that explain this cursor's sum may have ended.
+    told_.save();
   }
 
   void tell_revisions() {
