@@ -220,7 +220,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [How the checker decides that intervals agree](lab/checker.md) | One exact pass in order of true time decides whether all intervals fit one time line. | Stands. |
 | [Joining a drawing's lines without losing any](lab/joining-lines.md) | Lines are joined only across gaps, never along themselves, and an assertion balances the metres read against those planned and left out. A plan's layout lists the true place of each device. | Stands. |
 | [Judging the air on mines that it was not tuned on](lab/working-mines.md) | `meshtime-lab mines` draws four shapes of mine, of which 0.4 served only half. | Stands. |
-| [Lanes of tests](lab/lanes-of-tests.md) | The tests run in three lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors. | Stands. |
+| [Lanes of tests](lab/lanes-of-tests.md) | The tests run in lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors. | Stands. |
 | [Linux hosts in the sweep](lab/linux-hosts-in-the-sweep.md) | `sweep --installed` draws the faults of Linux hosts, and leaves the fixed seeds as they are. | Stands. |
 | [Making the tests strict again](lab/strict-again.md) | Of twelve checks that had been eased for 0.7, five are restored, three are expected failures with a floor or cap, and four stand with a reason. A run of processes now fails on late stamps, and what was not checked is said to be so. | Stands. |
 | [Measuring 0.5](lab/figures-of-0.5.md) | Figures from mixed builds had flattered 0.5, so it was frozen and measured again on these seeds. | A measurement of its day. |

@@ -65,6 +65,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 
 - [A Python follower was not told of a loss](library/python-follower-is-not-told-of-a-loss.md)
 - [A capture from after a pause was signed 20 s wrong](library/a-capture-outlived-a-pause.md)
+- [A consumer that polled with a cursor of 0.7 missed `cleared`](library/an-old-cursor-missed-cleared.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
@@ -117,11 +118,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
 - [Python printed a range that missed UTC, and four smaller slips](library/five-slips-of-the-clients.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
+- [R2002: The MQTT bridge flooded its broker's queue](library/r2002-the-bridge-flooded-its-broker.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
 - [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
 - [The examples dated waiting input late](library/examples-dated-waiting-input-late.md)
+- [The miniSEED recorder held its last record for good, and lost it to a signal](library/miniseed-held-its-last-record.md)
 - [The stream doubted sound events, repeated one, and pinned retired files](library/small-faults-of-the-stream.md)
 - [Threads with alarms shut each other out](library/alarm-threads-shut-each-other-out.md)
 - [Three faults in placing a driver's timestamp](library/timestamps-of-steered-clocks.md)
@@ -129,6 +132,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`stamp`, `get`, the libraries and the bridge hid a possible retry](library/possible-retry-was-hidden.md)
 - [`wait` assured what clients could not read](library/assured-but-not-published.md)
 - [miniSEED records claimed a quality that they lacked, and spoilt input ended the recording](library/miniseed-claimed-what-it-lacked.md)
+- [miniSEED records kept their quality over a loss that no tie saw](library/miniseed-missed-a-loss.md)
 
 ## Operating a mine
 
