@@ -63,6 +63,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 
 - [A Python follower was not told of a loss](library/python-follower-is-not-told-of-a-loss.md)
 - [A capture from after a pause was signed 20 s wrong](library/a-capture-outlived-a-pause.md)
+- [A capture from the first moment of a time lost it in a crash](library/first-time-is-not-recalled.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)

@@ -179,6 +179,11 @@ void PastReadings::keep(const Answer& now, const Answer& later, const Evidence& 
   // Rounds can come close together, so one may take the place of the next.
   const Nanos due = (clock_.origin + now.counter.ns) / kGap;
   const Nanos turn = last_turn_ >= due ? due + 1 : due;
+  // The first with a time must stay, as its readings would fall to one that has none.
+  const bool is_first = last_kept_.first != moment.boot || last_had_time_ != moment.times.has_value();
+  if (turn == last_turn_ && last_was_first_ && !is_first) return;
+  last_was_first_ = is_first;
+  last_had_time_ = moment.times.has_value();
   if (std::exchange(last_turn_, turn) == turn)
     std::erase_if(earlier_, [&](const Moment& old) { return order_of(old) == last_kept_; });
   last_kept_ = order_of(moment);

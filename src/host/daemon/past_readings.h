@@ -59,6 +59,8 @@ class PastReadings {
   CounterBase clock_;
   Nanos last_turn_ = -1;  ///< Of the last moment kept, in `kGap` of that clock.
   std::pair<BootId, Counter> last_kept_;
+  bool last_had_time_ = false;
+  bool last_was_first_ = false;  ///< Of its start, or since the time came or went.
   std::vector<Moment> earlier_;  ///< In order of boot and reading.
 };
 

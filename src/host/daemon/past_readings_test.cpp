@@ -59,6 +59,22 @@ TEST_F(Recalling, SoDoesOneThatWasTakenWhileTheDaemonHung) {
             recall(past, 200 * kSecond).value().interval.value().half_width());
 }
 
+TEST_F(Recalling, SoDoesOneThatWasTakenJustAsTheTimeCameHoweverCloseTheRounds) {
+  constexpr Nanos kRound = 70 * kMillisecond;
+  for (Nanos came = kRound; came < kSecond; came += kRound) {
+    PastReadings past(file, kClock);
+    past.forget();
+    for (Nanos at = 0; at < 2 * kSecond; at += kRound) {
+      const Mark mark{{at}, {kZero + at, kZero + at}};
+      const auto time = at >= came ? std::optional(kZero + at) : std::nullopt;
+      past.keep({.counter = {at}, .boot = kFirst, .time = time}, {.interval = mark.bounds},
+                {std::make_shared<const Bytes>(encode_part(mark))}, kChipLead);
+    }
+    const PastReadings next(file, {kClock.name, kClock.origin + 3 * kSecond});
+    EXPECT_EQ(recall(next, came).value_or(Answer{}).time, kZero + came) << came;
+  }
+}
+
 TEST_F(Recalling, NoOtherDoes) {
   const PastReadings past(file, kNextClock);
   for (const Nanos reading : {INT64_MIN, 55 * kSecond, 202 * kSecond, 300 * kSecond, INT64_MAX})
