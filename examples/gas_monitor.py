@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import queue
+import select
 import signal
 import sys
 import termios
@@ -12,6 +13,7 @@ import time
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
+from typing import TextIO
 
 import meshtime
 
@@ -26,13 +28,31 @@ arrivals: queue.SimpleQueue[Arrival | None] = queue.SimpleQueue()
 stopping = threading.Event()
 
 
-def listen() -> None:
+def say(*words: object, file: TextIO = sys.stderr) -> None:
+    """Whatever stops the monitor may have ended its terminal or its reader too."""
+    with contextlib.suppress(OSError):
+        print(*words, file=file, flush=True)
+
+
+def lines(stop: int) -> Iterator[bytes]:
+    """Once `stop` can be read, it takes the whole lines that a pipe holds, and leaves later ones there."""
+    rest, ready = b"", list[int]()
+    while stop not in ready:
+        if 0 in (ready := select.select([0, stop], [], [])[0]):
+            if not (more := os.read(0, 1 << 20)):
+                yield from filter(None, [rest])
+                return
+            *whole, rest = (rest + more).split(b"\n")
+            yield from (line + b"\n" for line in whole)
+
+
+def listen(stop: int) -> None:
     """It does nothing but read and capture, so that no line waits undated behind a slow stamp."""
     waiting = 0  # Nothing says when the bytes came that are there already.
     with contextlib.suppress(OSError):
         waiting = int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), sys.byteorder)
     try:
-        for line in open(0, "rb", closefd=False):  # Python cannot exit while a thread waits in sys.stdin.
+        for line in lines(stop):
             try:
                 arrivals.put((line, None if waiting > 0 else device.capture()))
             except meshtime.Error:
@@ -40,12 +60,6 @@ def listen() -> None:
             waiting -= len(line)
     finally:
         arrivals.put(None)
-
-
-def stop(*_: object) -> None:
-    """What has been read is still saved, and gets one try at a stamp."""
-    stopping.set()
-    arrivals.put(None)
 
 
 def batches() -> Iterator[list[Arrival]]:
@@ -73,11 +87,11 @@ def stamp_at_last(batch: list[Arrival]) -> dict[int, meshtime.Stamp]:
                     stamps[place] = outcome
                     del owed[place]
                     continue
-                print(outcome, file=sys.stderr)
+                say(outcome)
                 if isinstance(outcome, meshtime.Refused) and at and at.boot != device.capture().boot:
                     owed[place] = reading, None  # It is in no log, and a restart of the daemon ends its captures.
         except (meshtime.Unreachable, meshtime.InDoubt, meshtime.Refused) as error:
-            print(error, file=sys.stderr)
+            say(error)
         if stopping.is_set():
             break
         if owed:
@@ -92,10 +106,13 @@ def save(name: str, content: bytes) -> None:
         os.fsync(file.fileno())
 
 
+# What has been read by then is still saved, and gets one try at a stamp.
+told, tell = os.pipe2(os.O_NONBLOCK)
+signal.set_wakeup_fd(tell)
 for ending in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
     if signal.getsignal(ending) != signal.SIG_IGN:
-        signal.signal(ending, stop)
-threading.Thread(target=listen, daemon=True).start()
+        signal.signal(ending, lambda *_: stopping.set())
+threading.Thread(target=listen, args=(told,), daemon=True).start()
 first = 1 + max((int(file.stem) for file in out.glob("*.reading") if file.stem.isdecimal()), default=-1)
 for batch in batches():
     for number, (reading, _) in enumerate(batch, first):
@@ -103,9 +120,9 @@ for batch in batches():
     stamps = stamp_at_last(batch)
     for number in range(first, first + len(batch)):
         if (stamp := stamps.get(number - first)) is None:
-            print(f"reading {number} is kept with no record", file=sys.stderr)
+            say(f"reading {number} is kept with no record")
             continue
         save(f"{number}.record", stamp.record)
         save(f"{number}.record.receipts", stamp.receipts)
-        print(stamp.id, stamp.answer, flush=True)
+        say(stamp.id, stamp.answer, file=sys.stdout)
     first += len(batch)
