@@ -207,7 +207,8 @@ TEST(SurveyPoints, NameATitleThatMayHaveAnUnknownUnit) {
   const auto drawing = [](std::string_view title) {
     return read_survey_points(fmt::format("tunnel,x,y,{}\na,0,0,0\na,90,0,9\n", title), 1);
   };
-  for (const char* title : {"Z (fathoms)", "Elevation [ch]", "Z (')", "RL (м)"}) {
+  for (const char* title : {"Z (fathoms)", "Elevation [ch]", "Z (')", "RL (м)", "Z\u2019", "Z\u2032",
+                            "RL (in AHD)", "Z (ft above 0 m)"}) {
     const auto named = Contains(HasSubstr(fmt::format("No known unit is in '{}'", title)));
     EXPECT_THAT(drawing(title).notes, named);
     std::vector<std::string> notes;
@@ -216,6 +217,8 @@ TEST(SurveyPoints, NameATitleThatMayHaveAnUnknownUnit) {
   }
   for (const char* title : {"Z", "Elev.", "Z (metre)", "RL (m AHD)", "z,Depth (fathoms)"})
     EXPECT_THAT(drawing(title).notes, IsEmpty()) << title;
+  for (const char* title : {"Z (in)", "Z (in ft)"})
+    EXPECT_THAT(refusal([&] { drawing(title); }), HasSubstr("is not in the unit")) << title;
 }
 
 TEST(SurveyPoints, NameOneTunnelHoweverItsAccentsAreEncoded) {

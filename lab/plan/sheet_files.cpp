@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cmath>
 #include <map>
 #include <set>
@@ -40,17 +41,22 @@ Title read_title(std::string_view title) {
       {"ftus", 0.3048},  {"usft", 0.3048},   {"sft", 0.3048},  {"ift", 0.3048}, {"yd", 0.9144},
       {"yards", 0.9144}, {"inches", 0.0254}, {"dm", 0.1},      {"metre", 1},    {"meter", 1}};
   const std::string keyword = as_keyword(title);
-  const bool has_remark = title.find_first_of("(['\"") != std::string_view::npos;
+  const bool has_remark = std::ranges::any_of(title, [](unsigned char each) {
+    return std::isalnum(each) == 0 &&
+           std::string_view(" ._-").find(static_cast<char>(each)) == std::string_view::npos;
+  });
   if (kNames.contains(keyword)) return {kNames.at(keyword).column, kNames.at(keyword).doubt, {}, has_remark};
   // As in `Elevation (m)`, `RL [AHD]` or `z_ft`.
   const std::vector<std::string> words = words_of(title);
   if (words.empty() || !kNames.contains(words[0])) return {keyword};
-  // The last, as in `Elevation (in m)`.
-  const auto unit = std::find_if(words.rbegin(), words.rend(),
-                                 [](const std::string& word) { return kUnits.contains(word); });
-  const bool has_unit = unit != words.rend();
+  // Before another word, as in `Elevation (in m)` or `RL (in AHD)`, that one means no inches.
+  const auto is_unit = [&](const std::string& word) {
+    return kUnits.contains(word) && (word != "in" || &word == &words.back());
+  };
+  const auto unit = std::ranges::find_if(words, is_unit);
+  const bool has_unit = std::ranges::count_if(words, is_unit) == 1;
   if (words_of(title.substr(0, title.find_first_of("(["))).size() >
-      (has_unit && unit.base() == words.begin() + 2 ? 2U : 1U))
+      (has_unit && unit == words.begin() + 1 ? 2U : 1U))
     return {keyword};
   const Title& known = kNames.at(words[0]);
   return {known.column, known.doubt + 1, has_unit ? std::optional(kUnits.at(*unit)) : std::nullopt,

@@ -6,6 +6,6 @@
 
 **Cause.** Titles with a remark in brackets had just been allowed, for `RL (mAHD)`. A unit that was not in the table read as such a remark. 0.7 refused the file.
 
-**Fix.** The table has those units, and the last unit in a title counts. One that it still lacks is [named](an-unknown-unit-was-passed-over.md).
+**Fix.** The table has those units, and `in` before another unit is no inch. One that it still lacks is [named](an-unknown-unit-was-passed-over.md).
 
 **Test.** `lab/plan_takes_survey_feet_for_metres.py`.
