@@ -48,6 +48,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A replaying liar crashed as it began](lab/a-replaying-liar-crashes.md)
 - [A storm dated a new era too late](lab/a-storm-dates-an-era-late.md)
 - [A storm took a clock's rate across a restart](lab/a-storm-takes-a-rate-across-a-restart.md)
+- [A title was still misread for its unit](lab/a-title-was-misread-for-its-unit.md)
 - [An unknown unit in a title was passed over](lab/an-unknown-unit-was-passed-over.md)
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
 - [Survey feet were planned as metres](lab/survey-feet-were-planned-as-metres.md)
@@ -124,6 +125,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
 - [The examples dated waiting input late](library/examples-dated-waiting-input-late.md)
+- [The gas monitor lost readings when it was stopped](library/the-gas-monitor-lost-readings-when-stopped.md)
 - [The miniSEED recorder held its last record for good, and lost it to a signal](library/miniseed-held-its-last-record.md)
 - [The stream doubted sound events, repeated one, and pinned retired files](library/small-faults-of-the-stream.md)
 - [Threads with alarms shut each other out](library/alarm-threads-shut-each-other-out.md)
@@ -893,6 +895,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V601: A bundle between a retired try and its retry fails](verdicts/v601-bundle-between-two-tries.md)
 - [V702: An index of 0.5 hid a retry's first try](verdicts/v702-old-index-of-tries.md)
 - [V1301: Retries were stamped again beside their holders](verdicts/v1301-retries-beside-their-holders.md)
+- [V2090: A seal that 0.7 made of a damaged archive is passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
+- [V2091 and V2092: `shots` misjudges where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
 - [`--around` a retry missed its event](verdicts/around-a-retry-misses-the-event.md)
 - [`--around` missed what followed a new era](verdicts/around-a-stamp-misses-the-next-era.md)
 - [`--within-m` and `--place` dropped sensors that were there](verdicts/nearby-sensor-is-left-out.md)
