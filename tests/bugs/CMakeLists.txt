@@ -8,7 +8,7 @@ function(bug_test name case)
   # How long a simulation takes depends only on the machine.
   set(kind LABELS simulated TIMEOUT 5000)
   if(case MATCHES "\\.py$")
-    file(STRINGS ${case} simulates REGEX "Simulation|Known\\(|_[a-z_]+\\.toml")
+    file(STRINGS ${case} simulates REGEX "Simulation|_main_radio|rig.batteries|Known\\(|_[a-z_]+\\.toml")
     if(NOT simulates)
       set(kind LABELS processes TIMEOUT 1500)
     endif()
