@@ -15,7 +15,7 @@ from rig.surface import one_gateway
 STAMPS, SENSOR = 3000, 4
 
 
-def case(folder: Path) -> None:
+def case(folder: Path, keeps_told: bool = True) -> None:
     mine, draw = one_gateway(folder), random.Random(1)
     archive, view, cursor = mine.archives[0], dict[str, bool](), None
 
@@ -53,9 +53,9 @@ def case(folder: Path) -> None:
 
     consume()
     assert sum(view.values()) == STAMPS
-    # A cursor of 0.7 has no such file. A poll that has nothing to say must still note what its sum stands for.
-    (archive / "told").unlink()
-    consume()
+    if not keeps_told:
+        (archive / "told").unlink()
+        consume()
     text("roster", "cover", f"post-{SENSOR}", "--mine", mine.authority, "--archive", archive, "--all")
     mine.install(0)
     until(lambda: (archive / "roster").read_bytes() == mine.roster.read_bytes(), "the archive's roster")
