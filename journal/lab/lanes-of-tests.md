@@ -50,3 +50,5 @@ With 887 tests of real processes, each whole run failed another timed test: a st
 | other work in the idle class is harmless | wrong, if it has a session of its own. Linux shares the cores between sessions first, and heeds the class only inside one |
 
 So the timed tests now share a lane with the other real processes, go first, and take six places each. The rest start as those end, and no longer all at once. Simulations keep their files in memory, and no compiler runs in the idle class. No test's limit or timing changed.
+
+`restarts_in_turn` then failed once more, at 1.65 times its calm width where 1.5 is allowed. Its calm half-minute now fell on a quiet host, and its restarts on a filling one. Six copies that restarted nothing were widened by 0.97 to 1.43 times by the host alone. So the three cases that compare widths over minutes run after the other real processes, unchanged.
