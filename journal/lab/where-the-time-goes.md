@@ -1,0 +1,64 @@
+# Where the target's time goes
+
+Devices mostly wait. Vehicles make 14% of the stamps, and over half of those that are not clear in a minute.
+
+**The question for a second machine:** at full size, which devices and stamps are last, and what do they wait for, before and after each change to the roads? One simulated run of `rockburst.toml` takes four and a half processor hours, and the first machine was taken up by small mines and tests. One more of 32 cores was the least that answered it.
+
+Each column is one simulated run on seed 20901, which was not tuned on. *Before* is 0.8's fixes with no change to the air. *First step* is an early form of `experiments/pending/roads-and-copies.patch`: thirteen small changes, thinner turns for vehicles, and far copies first on a jammed road. Neither had a wrong interval, a lost record or an exposure that went unsaid.
+
+## Against the limit
+
+| | limit | before | first step |
+| --- | --- | --- | --- |
+| calm p99 half-width, µs | 76: the lab adds up the least error of each hop on the best way | 184 | 186 |
+| the accident's stamps that are tight in their group | about 90%: a model gives 6.5 s of the 62 to notice, found and sweep | 42% | 65% |
+| stamps issued | all | 98.8% | 99.5% |
+| clear of a fall in 60 s | all: seven hops take 1 s on an empty road | 90.1% | 94.3% |
+| breaches of promise 4 | none | 34,900 | 20,292 |
+
+## Phases
+
+These are seconds until a device is tight for 30 s: half, 90%, and the last. *Never* means not within the phase.
+
+| phase | devices | before | first step |
+| --- | --- | --- | --- |
+| cold start | the open side | 62, 70, never | 56, 70, 139 |
+| after the falls, in its group | the open side | 66, never, never | 47, 66, never |
+| | the sealed side | 58, 107, 126 | 27, 143, never |
+| | vehicles | 69, 116, never | 47, 136, never |
+| after the heal, mine-wide | the open side | 0, never, never | 0, 0, never; 99% in 5 |
+| | the sealed side | 42, never, never | 39, 75, 87 |
+
+| single stamps: typical, and slowest 1%, s | wait before | first step | until clear before | first step |
+| --- | --- | --- | --- | --- |
+| in calm | 0.19, 0.81 | 0.19, 0.98 | 5.7, 20 | 5.7, 19 |
+| in the accident | 0.69, not issued | 0.74, not issued | 11, never | 11, never |
+| vehicles' in the accident | 2.7, not issued | 2.2, not issued | 77, never | 39, never |
+| from two minutes after the heal | 0.23, 13 | 0.22, 6.6 | 6.8, never | 6.4, never |
+
+## What devices do meanwhile
+
+| percent of a fixed device's time, from 240 s, before | computing | sending | listening | asleep |
+| --- | --- | --- | --- | --- |
+| the median | 2.8 | 2.4 | 19 | about 79 |
+| the 90th percentile | 5.0 | 5.3 | 26 | about 68 |
+| the 99th | 8.9 | 8.8 | 37 | about 54 |
+
+That is the battery meter, which does not time the disk. The first step hardly changes it. What they wait for is a neighbour's radio: on a crowded road one call in six between fixed devices is answered, and on an empty one, one in two.
+
+## Why the last are last
+
+| stamps from 240 to 835 s that were not issued, or not clear in 60 s | of | before | first step |
+| --- | --- | --- | --- |
+| vehicles', in the 70 s from the rockburst | 20,257 | 11,544 | 8,052 |
+| vehicles', otherwise | 33,514 | 9,146 | 4,212 |
+| fixed devices', in those 70 s | 99,788 | 11,582 | 7,448 |
+| fixed devices', otherwise | 229,524 | 5,912 | 2,337 |
+
+The first step halves what is late outside the accident. Seven in ten of the rest come from its 70 s, when the load is three and a half times the calm one.
+
+**The first step made two things worse.** The sealed side split into five groups, and from 462 to 581 s was tight in 57% of its answers, for 93%. That was not traced, and one run cannot tell it from chance. In calm, vehicles were tight in 96%, for 99%.
+
+## The simulator's own time
+
+A first run of *before* fell to a fourteenth of true time, and was given up. One region's devices read the survey from the roster for every pair of holders at every look, which a real device would have paid for too. With that worked out once, the run took 39 minutes on 16 threads.
