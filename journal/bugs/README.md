@@ -340,6 +340,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A storm left a vehicle's stamps a copy short](records/storm-leaves-a-vehicles-stamps-short.md)
 - [A stuck neighbour's alarms were never counted](records/a-stuck-neighbours-alarms-were-never-counted.md)
 - [A trial took the place of a mirror of 0.5](records/trial-took-an-old-mirrors-place.md)
+- [A true `clear` failed its test](records/a-true-clear-failed-its-test.md)
 - [A vehicle counted copies that were erased](records/vehicle-counts-erased-copies.md)
 - [A vehicle's second holder slept through its turn](records/second-holder-sleeps-through-its-turn.md)
 - [A walk outran the news of a cross-cut](records/walk-outruns-a-crosscut.md)

@@ -59,6 +59,33 @@ The first step halves what is late outside the accident. Seven in ten of the res
 
 **The first step made two things worse.** The sealed side split into five groups, and from 462 to 581 s was tight in 57% of its answers, for 93%. That was not traced, and one run cannot tell it from chance. In calm, vehicles were tight in 96%, for 99%.
 
+## After the second step
+
+The same seed ran at `6f37954b`, which is the pending patch but for its last few changes. It adds a budget for vehicles' news and greetings, one entry for a vehicle's blast, and exposed records ahead of clear ones at relays. It also mends the first step's thinning of lone vehicles at junctions. No interval was wrong, no record lost and no exposure unsaid.
+
+| | before | second step | required |
+| --- | --- | --- | --- |
+| breaches of promise 4 | 34,900 | **14,666** | 2,000 |
+| clear in 60 s | 90.1% | **95.9%** | 98% |
+| vehicles' stamps clear in 60 s, from 240 to 835 s | 62% | **83%** | 90% |
+| issued | 98.8% | **99.6%** | 99.9% |
+| the accident's stamps that are tight in their group | 42% | **73%** | 75% |
+| 99% of each side have been tight for 30 s after the heal, s: open, sealed | never | 33, 50 | |
+| 99% stay tight after the heal | never | **never** | 60 s |
+| calm p99 half-width, µs | 184 | 181 | no worse |
+| fixed devices' calm p99 wait, s: open, sealed | 0.65, 0.69 | **0.67, 0.70** | no worse |
+| vehicles' calm wait, typical and p99, s | 0.25, 3.9 | **0.43, 4.0** | |
+
+| seconds until tight for 30 s: half, 90%, the last | open side | sealed side | vehicles |
+| --- | --- | --- | --- |
+| cold start | 56, 62, 102 | 56, 62, 118 | 62, 77, 154 |
+| after the falls, in its group | 31, 66, never | 19, 47, 49 | 40, 84, never |
+| after the heal, mine-wide | 0, 0, never | 29, 39, 82 | 0, 36, 275 |
+
+The median device computes for 2.9% of its time, sends for 2.6% and listens for 18%. The sealed side stayed one group, and was tight in all its answers from 462 s.
+
+**What stands in the way.** Of 15,739 stamps that were not clear in 60 s, 9,898 come from the accident's 70 s, half of them vehicles'. Another 4,002 are vehicles' at other times, mostly after the heal, when they have gathered on the trunk. On a small trunk with that crowd, a relay in the densest stretch moves about 500 bytes a second, where 700 are needed. One call in four between fixed devices is answered, and more calls lower that. The open side is also 2.4% wide from 701 s, which was not traced.
+
 ## The simulator's own time
 
 A first run of *before* fell to a fourteenth of true time, and was given up. One region's devices read the survey from the roster for every pair of holders at every look, which a real device would have paid for too. With that worked out once, the run took 39 minutes on 16 threads.

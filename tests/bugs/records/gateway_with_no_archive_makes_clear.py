@@ -1,5 +1,5 @@
-"""One of two gateways loses its archive's disk, and is started again with no archive, to go on as a relay.
-Only one archive has the stamp now, so it must stop being called clear.
+"""One of two gateways loses its archive's disk, and is started again with none in its settings.
+It begins an empty one in its own folder. The stamp must not be called clear until that has it too.
 
 With CONTROL=1 that gateway stays off.
 """
@@ -8,7 +8,7 @@ import shutil
 import time
 from pathlib import Path
 
-from rig import require, until
+from rig import archived, require, until
 from rig.sites import CONTROL, Site
 
 ISSUER = 4
@@ -25,5 +25,11 @@ def case(folder: Path) -> None:
     if not CONTROL:
         mine.start(1)
     time.sleep(130)
-    said = [time.sleep(5) or mine.got(ISSUER, stamp.id)["clear"] for _ in range(10)]
-    require(not any(said), f"over two minutes after an archive was destroyed, `get` says of clear: {said}")
+    new = mine.devices[1] / "archive"
+
+    def is_wrongly_clear() -> bool:
+        time.sleep(5)
+        return bool(mine.got(ISSUER, stamp.id)["clear"]) and not (new.exists() and "roof fall" in archived(new))
+
+    said = [is_wrongly_clear() for _ in range(10)]
+    require(not any(said), f"over two minutes after an archive was destroyed, `get` is wrong about clear: {said}")
