@@ -38,6 +38,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [C90: A liar fills a relay's held reports of health](crashes/c90-a-liar-fills-held-reports.md)
 - [C100: A client that floods `/metrics` keeps it from others](crashes/c100-a-flood-of-metrics.md)
 - [C101: A daemon that is told to stop starts again after a suspend](crashes/c101-a-stop-is-forgotten.md)
+- [C2100: an outlet vanished](crashes/c2100-an-outlet-vanished.md)
 - [Shared evidence exhausted a gateway's memory](crashes/shared-evidence-exhausts-a-gateway.md)
 - [`events` hung on a cursor in a segment that 0.5 had retired](crashes/cursor-in-an-old-retired-segment.md)
 

@@ -4,7 +4,7 @@ Devices mostly wait. Vehicles make 14% of the stamps, and over half of those tha
 
 **The question for a second machine:** at full size, which devices and stamps are last, and what do they wait for, before and after each change to the roads? One simulated run of `rockburst.toml` takes four and a half processor hours, and the first machine was taken up by small mines and tests. One more of 32 cores was the least that answered it.
 
-Each column is one simulated run on seed 20901, which was not tuned on. *Before* is 0.8's fixes with no change to the air. *First step* is an early form of `experiments/pending/roads-and-copies.patch`: thirteen small changes, thinner turns for vehicles, and far copies first on a jammed road. Neither had a wrong interval, a lost record or an exposure that went unsaid.
+Each column is one simulated run on seed 20901, which was not tuned on. The checker kept its excuse for load, so its breaches leave out the stamps that it excused. The shares leave out none. *Before* is 0.8's fixes with no change to the air. *First step* is an early form of `experiments/pending/roads-and-copies.patch`: thirteen small changes, thinner turns for vehicles, and far copies first on a jammed road. Neither had a wrong interval, a lost record or an exposure that went unsaid.
 
 ## Against the limit
 
