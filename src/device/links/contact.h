@@ -82,6 +82,11 @@ class Contact {
   [[nodiscard]] bool deaf() const;
   /// Whether it is a vehicle.
   [[nodiscard]] bool moves() const { return moves_; }
+  /// Whether it is one that speaks only in its main rounds.
+  [[nodiscard]] bool thinned() const { return thinned_; }
+  [[nodiscard]] bool opened_within(Nanos span, Counter now) const {
+    return held_ && now - opened_.arrived < span;
+  }
   [[nodiscard]] bool ever_proven() const { return held_.has_value(); }
   /// Whether somebody has lately forged beacons in its name.
   [[nodiscard]] bool deceived(Counter now) const { return now < deceived_until_; }
@@ -90,7 +95,9 @@ class Contact {
 
   /// By how much its depth exceeded this device's, when that was last known. The order outlasts a group.
   std::int64_t deeper = 0;
-  bool chosen = true;  ///< By this device. See `Contacts::choose_partners`.
+  bool chosen = true;              ///< By this device. See `Contacts::choose_partners`.
+  bool source = false;             ///< Of this vehicle, in heavy traffic. See `choose_sources`.
+  Counter tried_at{-kMaxCounter};  ///< When it last became one, or was let go.
 
  private:
   struct Frame {
@@ -116,12 +123,16 @@ class Contact {
   [[nodiscard]] Nanos echo_offset(Nanos at) const;
   void overhear(const Frame& frame, const Pace& pace, Random& random);
   [[nodiscard]] const Frame* frame_to_echo(const Pace& pace, Counter now) const;
+  /// Whether a frame that came then can still be echoed.
+  [[nodiscard]] bool recent(Counter when, const Pace& pace, Counter now) const;
   /// How many beacons after the last one opened.
   [[nodiscard]] std::uint8_t ahead(std::uint8_t low_sequence) const;
   const std::optional<SharedKey>& shared_key(std::size_t index, const Speaker& self);
 
   DeviceId device_;
   bool moves_;
+  bool thinned_ = false;
+  bool presumed_ = false;  ///< `holds_` is an introduction that it has not yet answered.
   Counter heard_{-kMaxCounter};
   std::vector<PairKey> keys_;  ///< One for each of its live keys, the one that last worked first.
 

@@ -12,6 +12,7 @@ struct Greeting {
 
   bool sleeps = false;
   Sighting sighting;
+  bool thinned = false;  ///< See `Station`.
 };
 
 /// `at` is one notice before the frame leaves.
@@ -20,6 +21,7 @@ inline Bytes encode_greeting(const MacContext& context, bool sleeps, Uptime at) 
   out.word(context.hopping.phase_of(at));
   out.natural(remainder_of(context.rounds.at(at.ns), context.pace.period) / kMicrosecond);
   out.natural(2 * context.slot + (sleeps ? 1 : 0));
+  if (context.thinned) out.natural(1);
   return out.take();
 }
 
@@ -29,7 +31,8 @@ inline std::optional<Greeting> decode_greeting(ByteView bytes, const MacContext&
   const Nanos round = in.natural(context.pace.period / kMicrosecond) * kMicrosecond;
   const std::int64_t slot = in.natural(2 * context.pace.slots - 1);
   if (!in.ok()) return std::nullopt;
-  return Greeting{slot % 2 != 0, {at, slot / 2, round, uptime, context.ratings.timed_frames}};
+  const bool thinned = context.pace.encore_gap != 0 && in.word<std::uint8_t>() % 2 != 0 && in.ok();
+  return Greeting{slot % 2 != 0, {at, slot / 2, round, uptime, context.ratings.timed_frames}, thinned};
 }
 
 }  // namespace meshtime

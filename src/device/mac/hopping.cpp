@@ -62,6 +62,12 @@ std::int64_t Hopping::beacon_place(DeviceId device, Nanos time, std::int64_t att
   return place(n);
 }
 
+// The two in a cycle must have different channels, as one may have faded.
+bool Hopping::is_main_round(DeviceId device, Nanos time) const {
+  const std::int64_t round = (remainder_of(time, cycle()) / period_ + device) % kRoundsInCycle;
+  return round == 0 || round == (beacon_channels_ == kThinning ? kThinning - 1 : kThinning);
+}
+
 Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() / cell_gap(true), cell_gap_); }
 
 std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {

@@ -20,6 +20,8 @@ class Hopping {
  public:
   /// After this many, the pattern repeats. Beacons have no more channels than this.
   static constexpr std::int64_t kRoundsInCycle = 6;
+  /// A vehicle in heavy traffic speaks in one round of so many.
+  static constexpr std::int64_t kThinning = 3;
 
   Hopping(const Pace& pace, std::int64_t channels);
 
@@ -32,6 +34,8 @@ class Hopping {
     return nth_beacon_channel(beacon_place(device, time, attempt, shunned));
   }
   [[nodiscard]] std::uint8_t nth_beacon_channel(std::int64_t n) const;
+  /// Whether it speaks in that round even when its turns are thinned out.
+  [[nodiscard]] bool is_main_round(DeviceId device, Nanos time) const;
   /// A device's cells are this far past each multiple of `Pace::cell_gap`, as all may have started at once.
   [[nodiscard]] Nanos cell_phase(DeviceId device) const;
   /// One that is alert has cells between those too.

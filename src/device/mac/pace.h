@@ -15,6 +15,10 @@ struct Pace {
 
   /// How long a device's links must bear its clock out, after a fault in it.
   [[nodiscard]] Nanos probation() const { return 2 * silence; }
+  /// For how long a vehicle whose turns are thinned out is awaited and served, unheard. That is five of them.
+  [[nodiscard]] Nanos thinned_patience() const { return 16 * period; }
+  /// The same after its greeting, which it does not repeat until then.
+  [[nodiscard]] Nanos thinned_greeting() const { return 13 * period; }
 
   Nanos slot = 0;  ///< Room for one beacon.
   std::int64_t slots = 0;

@@ -1,0 +1,63 @@
+#include "device/links/traffic.h"
+
+#include "common/base/sorting.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kEchoesInHeavyTraffic = 8;
+constexpr std::int64_t kRoundsToClear = 48;
+constexpr std::size_t kFewestSources = 5;
+constexpr std::size_t kMostSources = 8;
+// In rounds.
+constexpr std::int64_t kUnanswered = 13;
+constexpr std::int64_t kTrial = 18;
+constexpr std::int64_t kOutOfRange = 5;
+constexpr std::int64_t kRest = 24;
+
+// Such a device would never hear the vehicle.
+bool sends_sequel_in(std::int64_t slot, DeviceId device, const Crowd& crowd, const Pace& pace) {
+  return std::ranges::any_of(crowd.voices(), [&](const Crowd::Voice& voice) {
+    return voice.device == device && (voice.slot + pace.encore_gap / pace.slot) % pace.slots == slot;
+  });
+}
+
+}  // namespace
+
+void Traffic::hear_sequel(std::size_t echoes, const Pace& pace, Counter now) {
+  if (echoes >= kEchoesInHeavyTraffic) heavy_until_ = now + kRoundsToClear * pace.period;
+}
+
+// Where many are in range it turns many corners, and each of them has fewer vehicles to serve.
+std::size_t sources_wanted(std::size_t in_range) {
+  return std::clamp<std::size_t>(2 * in_range / 5, kFewestSources, kMostSources);
+}
+
+// Each device has all that it can serve. So a vehicle lets go of one that does not answer before it tries
+// another. It tries those that it has met last, as it is driving towards them.
+void choose_sources(std::span<const std::unique_ptr<Contact>> contacts, const Crowd& crowd, std::int64_t slot,
+                    const Pace& pace, Counter now) {
+  std::size_t in_range = 0;
+  std::size_t kept = 0;
+  std::vector<std::pair<Nanos, std::size_t>> others;
+  for (std::size_t n = 0; n < contacts.size(); ++n) {
+    Contact& each = *contacts[n];
+    const Nanos unheard = now - each.heard();
+    const bool is_hoped_for = each.opened_within(kUnanswered * pace.period, now) ||
+                              (each.source && now - each.tried_at < kTrial * pace.period);
+    if (each.source && !is_hoped_for) each.tried_at = now;
+    each.source = is_hoped_for && unheard < kOutOfRange * pace.period;
+    in_range += unheard < 3 * pace.period ? 1U : 0U;
+    kept += each.source ? 1U : 0U;
+    if (!each.source && unheard < 2 * pace.period && !sends_sequel_in(slot, each.device(), crowd, pace))
+      others.emplace_back(std::min(now - each.tried_at, kRest * pace.period), n);
+  }
+  sort_all(others);
+  for (; kept < sources_wanted(in_range) && !others.empty(); ++kept, others.pop_back()) {
+    Contact& next = *contacts[others.back().second];
+    next.source = true;
+    next.tried_at = now;
+  }
+}
+
+}  // namespace meshtime
