@@ -24,20 +24,6 @@ class Tunnel : public LogMesh {
     run(50 * kSecond);
   }
 
-  /// The packets for which `keep` is false do not reach the devices from `first` to `last`.
-  void filter(DeviceId first, DeviceId last, const std::function<bool(net::Packet&)>& keep) {
-    for (; first <= last; ++first) {
-      nodes[first].on_packet = [keep](Bytes& message) {
-        Writer out;
-        for (Reader in(message); !in.rest().empty();) {
-          if (net::Packet packet = net::read_packet(in); keep(packet)) net::write_packet(out, packet, false);
-        }
-        message = out.take();
-        return true;
-      };
-    }
-  }
-
   std::uint64_t alarm() {
     Node& node = nodes[kEnd];
     node.log->stamp({.ticket = ++last_ticket, .at = node.counter(), .urgent = true}, node.now());

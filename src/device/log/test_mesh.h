@@ -8,6 +8,7 @@
 #include "common/base/error.h"
 #include "device/log/archive_tally.h"
 #include "device/log/log.h"
+#include "device/net/packet.h"
 #include "device/net/test_whole_air.h"
 #include "device/record/layout.h"
 #include "device/record/test_disk.h"
@@ -38,7 +39,7 @@ class LogMesh {
     }
     [[nodiscard]] Evidence evidence(Counter at) const override {
       const Nanos now = started + at.ns;
-      return {part(fix, now / (550 * kMillisecond) * 100 + device, 1, 800),
+      return {part(fix, now / (550 * kMillisecond) * 100 + device, 1, fix_bytes),
               part(certificate, now / (30 * kSecond) + (odd_certificate ? 1000 : 0), 0, 1550)};
     }
     /// Earlier evidence gives an answer that is wider by `ageing`.
@@ -73,6 +74,7 @@ class LogMesh {
     std::deque<std::pair<Nanos, DiskRequest>> requests;
     CopyLimits limits;
     Nanos ageing = kMicrosecond;
+    std::size_t fix_bytes = 800;
     bool full = false;  ///< It takes no row at all. At its `capacity`, it still changes those that it has.
     std::optional<std::size_t> capacity;  ///< In bytes of keys and values.
     bool unreadable = false;
@@ -181,6 +183,20 @@ class LogMesh {
       }
     }
     install(authority().survey(*roster, links));
+  }
+
+  /// The packets for which `keep` is false do not reach the devices from `first` to `last`.
+  void filter(DeviceId first, DeviceId last, const std::function<bool(net::Packet&)>& keep) {
+    for (; first <= last; ++first) {
+      nodes[first].on_packet = [keep](Bytes& message) {
+        Writer out;
+        for (Reader in(message); !in.rest().empty();) {
+          if (net::Packet packet = net::read_packet(in); keep(packet)) net::write_packet(out, packet, false);
+        }
+        message = out.take();
+        return true;
+      };
+    }
   }
 
   /// Returns the ticket. The event's digest depends on the ticket, or else on the retry key.

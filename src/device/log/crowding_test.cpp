@@ -1,0 +1,164 @@
+// When the air is short, entries are few, each makes one journey, and new ones wait for no backlog.
+#include <gtest/gtest.h>
+
+#include "device/log/test_mesh.h"
+#include "device/net/net.h"
+
+namespace meshtime {
+namespace {
+
+using Rule = net::Heading::Rule;
+
+/// A surveyed row of devices that hear three each way, with two gateways at its mouth.
+class Drive : public LogMesh {
+ public:
+  explicit Drive(DeviceId devices, bool on_battery = false, const std::set<DeviceId>& vehicles = {})
+      : LogMesh(devices, 1, {0, 1}, 3, vehicles) {
+    survey();
+    for (DeviceId device = 2; on_battery && device < devices; ++device) {
+      nodes[device].on_battery = true;
+      start(device);
+    }
+    run(2 * kClearWithin);
+  }
+
+  void crowd(DeviceId device) {
+    nodes[device].air.delays.at(static_cast<std::size_t>(Priority::exposed)) = 10 * kSecond;
+  }
+  void set_cables(bool up) {
+    for (const DeviceId gateway : {0U, 1U}) nodes[gateway].log->set_cable(up, nodes[gateway].now());
+  }
+  void set_byte_time(Nanos time) {
+    for (Node& node : nodes) node.air.byte_time = time;
+  }
+  /// The requests that a device has sent of its own, from that message on.
+  [[nodiscard]] int requests(DeviceId device, Rule rule, Priority priority, std::size_t from = 0) const {
+    int count = 0;
+    for (const auto& [sender, parcel] : std::span(sent).subspan(from)) {
+      if (sender != device || parcel.kind != MessageKind::record || parcel.priority != priority) continue;
+      for (Reader in(parcel.body); in.ok() && !in.rest().empty();) {
+        const net::Packet packet = net::read_packet(in);
+        count += packet.topic == net::Packet::Topic::request && packet.behind.empty() &&
+                 packet.heading.rule == rule;
+      }
+    }
+    return count;
+  }
+  /// No far copy gets past these.
+  void swallow_far_copies() {
+    filter(0, static_cast<DeviceId>(nodes.size() - 1),
+           [](const net::Packet& packet) { return packet.heading.rule != Rule::away; });
+  }
+};
+
+TEST(Crowding, EvidenceThatAnEntryHasAlreadyDoesNotCloseIt) {
+  constexpr Nanos kBetweenFixes = 550 * kMillisecond;
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  node.fix_bytes = 100;
+  node.ageing = kSecond;
+  mesh.run(15 * kSecond);
+  // With the certificate, their fixes are all the parts that an entry can have.
+  for (Nanos fix = kMaxParts - 1; fix > 0; --fix) {
+    for (int twice = 0; twice < 2; ++twice)
+      node.log->stamp({.ticket = ++mesh.last_ticket, .at = node.counter() - fix * kBetweenFixes}, node.now());
+  }
+  ASSERT_EQ(mesh.await(mesh.last_ticket).error, "");
+  EXPECT_EQ(mesh.report(0).entries, 1U);
+}
+
+TEST(Crowding, ABatteryMakesFewerEntriesAsItsBacklogAges) {
+  Drive mesh(30, true);
+  mesh.set_cables(false);
+  mesh.run(kClearWithin);
+  mesh.swallow_far_copies();
+  mesh.crowd(29);
+  const auto entries_in = [&](int seconds) {
+    const std::uint64_t before = mesh.report(29).entries;
+    for (int tenth = 0; tenth < 10 * seconds; ++tenth) {
+      mesh.stamp(29);
+      mesh.run(100 * kMillisecond);
+    }
+    return mesh.report(29).entries - before;
+  };
+  entries_in(15);
+  EXPECT_NEAR(static_cast<double>(entries_in(20)), 10, 1);
+}
+
+TEST(Crowding, AfterACutHoldersLeaveALivingNeighboursBacklogToIt) {
+  Drive mesh(16, true);
+  mesh.is_parted = [](DeviceId one, DeviceId other) { return (one < 6) != (other < 6); };
+  mesh.run(kClearWithin);
+  const std::vector<StampResult> issued = mesh.stamp_many(12, 300);
+  mesh.run(3 * kClearWithin);
+  const std::size_t from = mesh.sent.size();
+  // Its reports are late, so the gateways go on missing it.
+  mesh.filter(0, 1, [](const net::Packet& packet) { return packet.topic != net::Packet::Topic::health; });
+  mesh.is_parted = {};
+  mesh.run(90 * kSecond);
+  EXPECT_EQ(mesh.archived(1, issued), issued.size());
+  for (const DeviceId holder : {9U, 10U, 11U, 13U, 14U, 15U})
+    EXPECT_EQ(mesh.requests(holder, Rule::inward, Priority::health, from), 0) << holder;
+}
+
+TEST(Crowding, AnUploadWaitsForAFarCopyButNotForOneThatALiarHasSwallowed) {
+  Drive mesh(30);
+  mesh.set_cables(false);
+  mesh.run(kClearWithin);
+  mesh.swallow_far_copies();
+  mesh.crowd(29);
+  mesh.set_byte_time(32 * kMicrosecond);
+  const std::size_t from = mesh.sent.size();
+  const StampResult issued = mesh.await(mesh.stamp(29));
+  mesh.run(3 * kSecond);
+  ASSERT_EQ(mesh.requests(29, Rule::away, Priority::exposed, from), 1);
+  mesh.set_cables(true);
+  for (const DeviceId gateway : {0U, 1U}) mesh.start(gateway);
+  mesh.run(25 * kSecond);
+  ASSERT_TRUE(mesh.nodes[29].log->network().routes.ranked().at(0)->advert.archiving);
+  EXPECT_EQ(mesh.archived(1, {issued}), 0U);
+  mesh.run(15 * kSecond);
+  EXPECT_EQ(mesh.archived(1, {issued}), 1U);
+}
+
+TEST(Crowding, ANewStampPassesItsOwnDevicesOldBacklogInEveryQueue) {
+  Drive mesh(8);
+  mesh.set_cables(false);
+  mesh.run(kClearWithin);
+  mesh.stamp_many(7, 1500);
+  mesh.run(2 * kClearWithin);
+  mesh.nodes[7].air.byte_time = 100 * kMicrosecond;
+  Nanos greatest_head_start = 0;
+  mesh.filter(0, 6, [&](const net::Packet& packet) {
+    greatest_head_start = std::max(greatest_head_start, packet.age);
+    return true;
+  });
+  mesh.set_cables(true);
+  while (mesh.nodes[1].entries_taken < 50) mesh.run(kSecond);
+  greatest_head_start = 0;
+  for (int turn = 0; turn < 3; ++turn) {
+    const StampResult issued = mesh.await(mesh.stamp(7));
+    mesh.run(8 * kSecond);
+    EXPECT_EQ(mesh.archived(1, {issued}), 1U) << turn;
+  }
+  EXPECT_GT(mesh.nodes[7].log->uplink_report().backlog, 100U);
+  EXPECT_LT(greatest_head_start, 8 * kSecond);
+}
+
+TEST(Crowding, AHoldersNewStampPassesAVehiclesBacklog) {
+  Drive mesh(9, false, {8});
+  mesh.set_cables(false);
+  mesh.run(kClearWithin);
+  const std::vector<StampResult> old = mesh.stamp_many(8, 1500);
+  mesh.set_byte_time(100 * kMicrosecond);
+  mesh.set_cables(true);
+  while (mesh.nodes[1].entries_taken < 50) mesh.run(kSecond);
+  std::vector<StampResult> fresh;
+  for (const DeviceId holder : {5U, 6U, 7U}) fresh.push_back(mesh.await(mesh.stamp(holder)));
+  mesh.run(20 * kSecond);
+  EXPECT_EQ(mesh.archived(1, fresh), fresh.size());
+  EXPECT_LT(mesh.archived(1, old), old.size());
+}
+
+}  // namespace
+}  // namespace meshtime
