@@ -66,19 +66,26 @@ Uptime Topology::lists_are_renewed_from() const {
   return std::max(lists_count_from(), context_.now - lists_last());
 }
 
-const Topology::Walk& Topology::known_fall_around(DeviceId device) const {
+const Topology::Fall& Topology::known_fall_around(DeviceId device) const {
   std::erase_if(falls_, [&](const Fall& one) { return one.edition != map_.edition(); });
   for (const Fall& one : falls_) {
-    if (one.walk.stops[0].device == device) return one.walk;
+    if (one.walk.stops[0].device == device) return one;
   }
   if (falls_.size() == kMaxFalls) falls_.erase(falls_.begin());
-  return falls_.emplace_back(map_.edition(), fall_around(device)).walk;
+  Fall& fall = falls_.emplace_back(map_.edition(), fall_around(device));
+  // One new device among surveyed ones opens no way, but a run of them may.
+  fall.leaves_the_survey = std::ranges::any_of(fall.walk.stops, [&](const Stop& stop) {
+    return stop.distance > 0 && !map_.is_surveyed(stop.device) &&
+           !map_.is_surveyed(fall.walk.stops[stop.after].device);
+  });
+  return fall;
 }
 
 Apart Topology::apart(DeviceId one, DeviceId other) const {
   if (!map_.places(one)) return Apart::unknown;
   if (map_.is_out_of_use(other)) return Apart::no;
-  const Walk& fall = known_fall_around(one);
+  const Fall& known = known_fall_around(one);
+  const Walk& fall = known.walk;
   if (const Stop* stop = fall.find(other)) {
     // At the edge of a map that is half drawn, devices seem nearer than they are, and tunnels seem to branch.
     const bool is_plainly_near = map_.places(other) && stop->distance + kHop < kDevicesInAFall;
@@ -86,12 +93,7 @@ Apart Topology::apart(DeviceId one, DeviceId other) const {
   }
   if (fall.is_cut_short() || !map_.places(other)) return Apart::unknown;
   if (lists_of(fall).whole_at < lists_count_from()) return Apart::probably;
-  // One new device among surveyed ones opens no way, but a run of them may.
-  const auto is_beyond_the_survey = [&](const Stop& stop) {
-    return stop.distance > 0 && !map_.is_surveyed(stop.device) &&
-           !map_.is_surveyed(fall.stops[stop.after].device);
-  };
-  return std::ranges::any_of(fall.stops, is_beyond_the_survey) ? Apart::surely : Apart::surveyed;
+  return known.leaves_the_survey ? Apart::surely : Apart::surveyed;
 }
 
 // A neighbour that is not heard proves nothing, and is made up for once it would have been found.
@@ -104,7 +106,7 @@ bool Topology::is_there(const Copy& copy, Apart least) const {
 // Nothing checks that a neighbour has kept its copy, so it may only make up for the map's doubt.
 bool Topology::may_pair(const Copy& copy, DeviceId far) const {
   if (is_far(copy) || !map_.places(context_.self())) return true;
-  const Stop* stop = known_fall_around(context_.self()).find(far);
+  const Stop* stop = known_fall_around(context_.self()).walk.find(far);
   return stop == nullptr || stop->distance >= kDevicesInAFall;
 }
 
@@ -326,7 +328,7 @@ std::optional<std::pair<DeviceId, RangeSet>> Topology::cheapest(const LogState& 
   std::vector<RangeSet> cleared(stops.size());
   std::vector<bool> has_slack(stops.size());
   for (const Copy& holder : holders(state, places)) {
-    const Walk fall = known_fall_around(holder.device);
+    const Walk fall = known_fall_around(holder.device).walk;
     for (std::size_t i = 0; i < stops.size() && !fall.is_cut_short(); ++i) {
       if (fall.find(stops[i].device) != nullptr || !may_pair(holder, stops[i].device)) continue;
       cleared[i] = cleared[i] | holder.held;
@@ -476,7 +478,7 @@ bool Topology::wants_lists() const {
   if (context_.is_small_mine() || !surroundings_.knows_places() || context_.now < lists_count_from())
     return false;
   const auto in_reach = lists_of(reach().walk).whole_at;
-  return std::min(in_reach, lists_of(known_fall_around(start())).whole_at) < lists_are_renewed_from();
+  return std::min(in_reach, lists_of(known_fall_around(start()).walk).whole_at) < lists_are_renewed_from();
 }
 
 std::optional<net::Heading> Topology::way_to_lists(bool at_random) {

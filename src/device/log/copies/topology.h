@@ -96,6 +96,7 @@ class Topology {
   struct Fall {
     std::uint64_t edition = 0;
     Walk walk;  ///< To all that one fall could take together with its start.
+    bool leaves_the_survey = false;
   };
 
   [[nodiscard]] bool hears(DeviceId device) const;
@@ -108,7 +109,7 @@ class Topology {
   [[nodiscard]] Uptime lists_are_renewed_from() const;
   [[nodiscard]] Walk fall_around(DeviceId device) const { return map_.fall_around(device, kDevicesInAFall); }
   /// The same, kept for the next question. It lasts until the next call.
-  [[nodiscard]] const Walk& known_fall_around(DeviceId device) const;
+  [[nodiscard]] const Fall& known_fall_around(DeviceId device) const;
   /// This device, or if the map does not place it a neighbour.
   [[nodiscard]] DeviceId start() const;
   [[nodiscard]] bool can_hold(DeviceId device) const;
