@@ -55,6 +55,12 @@ class Access {
   /// When the message's rests let it go.
   [[nodiscard]] Uptime earliest(const Outbound& message) const;
   void charge(const Outbound& message, const Station* station, bool is_answered, Uptime at, Nanos length);
+  /// Call once a round.
+  void review_traffic();
+  /// See `Air::is_in_traffic`.
+  [[nodiscard]] bool is_in_traffic() const { return rounds_of_traffic_ > 0; }
+  /// How many on free air would cast as much doubt as its failures do. In traffic, most calls fail.
+  [[nodiscard]] int telling_failures(const Station& station) const;
   /// Whether the last turn has announced a message for all.
   void set_announced(bool announced) { announced_ = announced; }
 
@@ -98,6 +104,7 @@ class Access {
 
  private:
   [[nodiscard]] Share share_of(const Outbound& message) const;
+  [[nodiscard]] bool is_freight(const Outbound& message) const;
   /// The time between the neighbour's cells.
   [[nodiscard]] Nanos cell_gap(const Station& station, Uptime at) const;
   /// It calls in one of so many steps.
@@ -120,6 +127,7 @@ class Access {
   Nanos patience_ = 0;  ///< What queues and networks have lately added to an exchange, twice over.
   Uptime overheard_until_;
   bool announced_ = false;
+  int rounds_of_traffic_ = 0;
 
  public:
   Contention contention{context_, random_};

@@ -84,6 +84,9 @@ class Air {
   [[nodiscard]] virtual bool can_call(DeviceId gateway) const = 0;
   /// Whether so many are in range that only some are peers.
   [[nodiscard]] virtual bool is_in_a_crowd() const = 0;
+  /// Whether many vehicles have lately been in range. Radios are then scarce, however many channels there
+  /// are.
+  [[nodiscard]] virtual bool is_in_traffic() const { return false; }
   /// The bytes of a message that fit one frame.
   [[nodiscard]] virtual std::size_t frame_payload() const = 0;
   /// About how long a message of this size takes to reach a neighbour. It grows in a crowd. Derive waits from

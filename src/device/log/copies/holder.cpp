@@ -307,6 +307,8 @@ void Holder::release(const TaskPtr& task) {
     write_statement(out, state(*task), task->challenge, context_.macs, context_);
   out.raw(task->supplied.bytes());
   net::Packet answer = task->packet.reply(Topic::answer, out.take());
+  // A vehicle sends nothing far, so no relay would tell it.
+  if (receipt && context_.is_vehicle(task->challenge.asker)) answer.crowded = forwarder_.is_jammed();
   if (supplies) answer.priority = task->packet.priority;
   forwarder_.send(std::move(answer));
 }

@@ -26,6 +26,8 @@ constexpr Nanos kLeastSilence = 40 * kSecond;
 constexpr Nanos kLeadsChance = kClearWithin / 2;
 /// Both holders have this long before their vehicle sends it itself. On crowded air, so has the lead.
 constexpr Nanos kHoldersChance = 5 * kClearWithin / 2;
+/// In a jam, a second journey for each entry would leave no air for the first.
+constexpr Nanos kChanceInAJam = kGoneAfter;
 
 bool is_archive(const Copy& copy) { return copy.kind >= Copy::Kind::archive; }
 
@@ -179,13 +181,17 @@ bool Ledger::is_heard_of(DeviceId device) const {
 }
 
 // On crowded air the lead is more likely slow than false, and a second copy would slow it more.
+Nanos Ledger::chance_of_others(Nanos in_calm) const {
+  return archives_.is_jammed() ? kChanceInAJam : archives_.is_crowded() ? kHoldersChance : in_calm;
+}
+
 RangeSet Ledger::deferred(const LogId& log, Duty duty) const {
   if (!is_dated(log) || !context_.is_vehicle(log.device) || log.stream != Stream::stamps) return {};
   const Dated& dated = dated_.at(log);
   const LogState& state = store_.state(log);
   const auto since = [&](Uptime then) { return RangeSet(dated.births.first_since(then), state.end); };
   const bool flows = archives_.flows();
-  const Nanos chance = duty == Duty::vehicle || archives_.is_crowded() ? kHoldersChance : kLeadsChance;
+  const Nanos chance = chance_of_others(duty == Duty::vehicle ? kHoldersChance : kLeadsChance);
   RangeSet young = since(context_.now - chance);
   if (flows) young = young | (since(dated.asked - kLeadsChance / 2) - state.archived());
   if (duty == Duty::vehicle) return young & (state.copied | held_once(state.copies, Copy::Kind::near));
@@ -205,7 +211,7 @@ bool Ledger::awaits_others(const LogId& log) const {
   if (unarchived.empty()) return false;
   // Each question waits longer than the last, as the entry grows older.
   const Uptime born = dated.births.of(unarchived.first(), context_.now);
-  const Nanos chance = archives_.is_crowded() ? kHoldersChance : kLeadsChance + (own ? kHandedOverIn : 0);
+  const Nanos chance = chance_of_others(kLeadsChance + (own ? kHandedOverIn : 0));
   const bool is_its_turn = !own && dated.asked > born && !assess(log).deferred.contains(unarchived.first());
   return !is_its_turn && context_.now - born >= chance &&
          context_.now - dated.asked >= std::min((context_.now - born) / 3, kGoneAfter);

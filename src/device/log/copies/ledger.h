@@ -165,6 +165,8 @@ class Ledger {
   [[nodiscard]] Spread spread_by_assurances(const LogId& log, Freshness needed) const;
   /// A gateway names the holders that fall silent, so its round vouches for the rest.
   void renew_assurances(const net::Advert& advert);
+  /// How long others have to get a vehicle's entry out.
+  [[nodiscard]] Nanos chance_of_others(Nanos in_calm) const;
   [[nodiscard]] RangeSet deferred(const LogId& log, Duty duty) const;
   [[nodiscard]] bool is_heard_of(DeviceId device) const;
   /// Ends the duty to what the archives have of a vehicle's log.

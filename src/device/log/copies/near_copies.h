@@ -51,6 +51,8 @@ class NearCopies {
   [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
 
   [[nodiscard]] const Backlog& backlog() const { return backlog_; }
+  /// A vehicle's entries of this start that a holder has undertaken to send on in a jam, since the last call.
+  RangeSet take_left_with_a_lead() { return std::exchange(left_with_a_lead_, {}); }
   [[nodiscard]] Uptime last_receipt_at() const { return last_receipt_at_; }
   /// Those in reach that had no room when they were last asked, unless that was long ago.
   [[nodiscard]] std::vector<DeviceId> full_neighbours() const;
@@ -75,8 +77,11 @@ class NearCopies {
     std::optional<Replicator::Ticket> ticket;  ///< While it is out.
     Uptime at;
     int failures = 0;
+    bool leads = false;  ///< A vehicle has told it so.
   };
   struct Flight {
+    [[nodiscard]] bool is_led_by(DeviceId holder) const;
+
     StoredEntry open;  ///< With the receipts that the disk had.
     std::vector<Receipt> receipts;
     Priority priority = Priority::stamps;
@@ -111,6 +116,9 @@ class NearCopies {
   /// It grows with the neighbours that have been given less of a backlog that might fill them.
   [[nodiscard]] double cost_of_load(const RadioPeer& holder) const;
   bool is_mute(const Flight& flight, DeviceId holder);
+  /// The last of those that are hoped for are `fresh`, and have yet to be asked.
+  [[nodiscard]] DeviceId choose_lead(const Flight& flight, std::span<const DeviceId> hoped,
+                                     std::span<const DeviceId> fresh) const;
   void ask(Flights::iterator flight, DeviceId holder, DeviceId lead);
   void on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome);
   /// A holder whose clock has failed still signs, and is flagged only later.
@@ -140,6 +148,7 @@ class NearCopies {
   Flights flights_;  ///< Alarms first, then the oldest, and last one in the background.
   Deadline look_at_;
   std::vector<DeviceId> last_holders_;
+  RangeSet left_with_a_lead_;
   Nanos round_trip_ = 0;
   Uptime last_receipt_at_;
   // A stamp is issued short only once a neighbour that has come back would have been heard:
