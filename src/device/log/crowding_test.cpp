@@ -9,11 +9,17 @@ namespace {
 
 using Rule = net::Heading::Rule;
 
+MineRules on_many_channels() {
+  MineRules rules;
+  rules.ratings.channels = 16;
+  return rules;
+}
+
 /// A surveyed row of devices that hear three each way, with two gateways at its mouth.
 class Drive : public LogMesh {
  public:
   explicit Drive(DeviceId devices, bool on_battery = false, const std::set<DeviceId>& vehicles = {})
-      : LogMesh(devices, 1, {0, 1}, 3, vehicles) {
+      : LogMesh(devices, 1, {0, 1}, 3, vehicles, on_many_channels()) {
     survey();
     for (DeviceId device = 2; on_battery && device < devices; ++device) {
       nodes[device].on_battery = true;
@@ -44,10 +50,10 @@ class Drive : public LogMesh {
     }
     return count;
   }
-  /// No far copy gets past these.
-  void swallow_far_copies() {
-    filter(0, static_cast<DeviceId>(nodes.size() - 1),
-           [](const net::Packet& packet) { return packet.heading.rule != Rule::away; });
+  void swallow(Rule rule) {
+    filter(0, static_cast<DeviceId>(nodes.size() - 1), [rule](const net::Packet& packet) {
+      return packet.topic != net::Packet::Topic::request || packet.heading.rule != rule;
+    });
   }
 };
 
@@ -71,7 +77,7 @@ TEST(Crowding, ABatteryMakesFewerEntriesAsItsBacklogAges) {
   Drive mesh(30, true);
   mesh.set_cables(false);
   mesh.run(kClearWithin);
-  mesh.swallow_far_copies();
+  mesh.swallow(Rule::away);
   mesh.crowd(29);
   const auto entries_in = [&](int seconds) {
     const std::uint64_t before = mesh.report(29).entries;
@@ -105,7 +111,7 @@ TEST(Crowding, AnUploadWaitsForAFarCopyButNotForOneThatALiarHasSwallowed) {
   Drive mesh(30);
   mesh.set_cables(false);
   mesh.run(kClearWithin);
-  mesh.swallow_far_copies();
+  mesh.swallow(Rule::away);
   mesh.crowd(29);
   mesh.set_byte_time(32 * kMicrosecond);
   const std::size_t from = mesh.sent.size();
@@ -119,6 +125,47 @@ TEST(Crowding, AnUploadWaitsForAFarCopyButNotForOneThatALiarHasSwallowed) {
   EXPECT_EQ(mesh.archived(1, {issued}), 0U);
   mesh.run(15 * kSecond);
   EXPECT_EQ(mesh.archived(1, {issued}), 1U);
+}
+
+TEST(Crowding, AFarCopyOnTheSurveyDoesNotWaitForTheNeighboursLists) {
+  LogMesh mesh(30, 1, {}, 3);
+  mesh.survey();
+  mesh.nodes[27].jammed = mesh.nodes[28].jammed = true;
+  mesh.start(25);
+  mesh.run(13 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(25));
+  mesh.run(10 * kSecond);
+  EXPECT_LE(mesh.holders_of(issued).at(0), 25 - kDevicesInAFall);
+}
+
+TEST(Crowding, AFarCopyWithNoTimeBringsItsEvidenceAtOnce) {
+  Drive mesh(30);
+  mesh.set_cables(false);
+  mesh.nodes[29].timeless = mesh.nodes[29].odd_certificate = true;
+  mesh.run(kClearWithin + 10 * kSecond);
+  const std::size_t from = mesh.sent.size();
+  const StampResult issued = mesh.await(mesh.stamp(29));
+  mesh.run(10 * kSecond);
+  EXPECT_LE(mesh.holders_of(issued).at(0), 29 - kDevicesInAFall);
+  EXPECT_EQ(mesh.requests(29, Rule::away, Priority::exposed, from), 1);
+}
+
+TEST(Crowding, InAPanelSlowUploadsGatherAndGetAFarCopy) {
+  for (const bool in_a_panel : {false, true}) {
+    Drive mesh(30);
+    mesh.set_byte_time(32 * kMicrosecond);
+    mesh.nodes[5].air.in_a_crowd = in_a_panel;
+    mesh.crowd(5);
+    mesh.swallow(Rule::inward);
+    const std::size_t from = mesh.sent.size();
+    const StampResult issued = mesh.await(mesh.stamp(5));
+    mesh.run(5 * kSecond);
+    mesh.await(mesh.stamp(5));
+    mesh.run(12 * kSecond);
+    EXPECT_EQ(mesh.requests(5, Rule::inward, Priority::exposed, from), in_a_panel ? 1 : 2);
+    mesh.run(20 * kSecond);
+    EXPECT_EQ(mesh.holders_of(issued).back() >= 5 + kDevicesInAFall, in_a_panel);
+  }
 }
 
 TEST(Crowding, ANewStampPassesItsOwnDevicesOldBacklogInEveryQueue) {

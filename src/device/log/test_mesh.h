@@ -113,14 +113,15 @@ class LogMesh {
 
   /// The device after the last is the roster's collector. They stand in a row, and hear `reach` each way.
   explicit LogMesh(DeviceId devices, std::uint64_t seed = 1, const std::set<DeviceId>& gateways = {},
-                   DeviceId reach = kMaxDevices, const std::set<DeviceId>& vehicles = {})
+                   DeviceId reach = kMaxDevices, const std::set<DeviceId>& vehicles = {},
+                   const MineRules& rules = {})
       : range(reach), random(seed), vehicles_(vehicles) {
     std::vector<RosterEntry> entries;
     for (DeviceId device = 0; device <= devices; ++device) entries.push_back({test_key(device).public_key});
     entries.back().collector = true;
     for (const DeviceId gateway : gateways) entries[gateway].gateway = true;
     for (const DeviceId vehicle : vehicles) entries[vehicle].vehicle = true;
-    roster = open_roster(build_roster(test_key(~0U), {}, entries));
+    roster = open_roster(build_roster(test_key(~0U), rules, entries));
     for (DeviceId device = 0; device < devices; ++device) nodes.emplace_back(*this, device);
     for (DeviceId device = 0; device < devices; ++device) start(device);
     run(5 * kSecond);

@@ -24,6 +24,8 @@ class Progress {
   [[nodiscard]] Nanos silence(Uptime now) const { return now - unanswered_since_.when().value_or(now); }
   /// About the longest of late; 0 until there has been one.
   [[nodiscard]] Nanos round_trip() const { return round_trip_; }
+  /// About how long a batch would now take, at least.
+  [[nodiscard]] Nanos takes(Uptime now) const { return std::max(round_trip_, silence(now)); }
 
   /// How long to wait for the answer to a batch, where each hop there and back takes `calm` on empty air.
   [[nodiscard]] Nanos patience(Nanos hops, Nanos calm) const {
