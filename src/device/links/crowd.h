@@ -17,6 +17,7 @@ class Crowd {
     DeviceId device = 0;
     std::int64_t slot = 0;
     Counter heard;
+    bool moves = false;
   };
 
   /// It is dense from when more than `most` are heard, until a quarter fewer are.

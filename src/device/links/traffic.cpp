@@ -5,7 +5,7 @@
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kEchoesInHeavyTraffic = 8;
+constexpr std::int64_t kHeavyTraffic = 13;  // More than a sequel has room for, or a round listens for.
 constexpr std::int64_t kRoundsToClear = 48;
 constexpr std::size_t kFewestSources = 5;
 constexpr std::size_t kMostSources = 8;
@@ -24,8 +24,8 @@ bool sends_sequel_in(std::int64_t slot, DeviceId device, const Crowd& crowd, con
 
 }  // namespace
 
-void Traffic::hear_sequel(std::size_t echoes, const Pace& pace, Counter now) {
-  if (echoes >= kEchoesInHeavyTraffic) heavy_until_ = now + kRoundsToClear * pace.period;
+void Traffic::hear_sequel(std::int64_t vehicles, const Pace& pace, Counter now) {
+  if (vehicles >= kHeavyTraffic) heavy_until_ = now + kRoundsToClear * pace.period;
 }
 
 // Where many are in range it turns many corners, and each of them has fewer vehicles to serve.

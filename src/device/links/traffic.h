@@ -10,10 +10,10 @@
 namespace meshtime {
 
 /// Whether it should speak only in its main rounds. What counts is how many its sources serve, which their
-/// sequels show. A liar can make one up, and the vehicle's upper edge is then two rounds older.
+/// sequels say. A liar can make one up, and the vehicle's upper edge is then two rounds older.
 class Traffic {
  public:
-  void hear_sequel(std::size_t echoes, const Pace& pace, Counter now);
+  void hear_sequel(std::int64_t vehicles, const Pace& pace, Counter now);
   [[nodiscard]] bool is_heavy(Counter now) const { return now < heavy_until_; }
 
  private:
