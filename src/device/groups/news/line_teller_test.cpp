@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "device/groups/test_scene.h"
 
 namespace meshtime {
@@ -56,6 +58,50 @@ TEST_F(TellingLines, ANewLineIsToldUntilEveryNeighbourShowsThatItHasIt) {
   EXPECT_THAT(teller.audience(), ElementsAre(2));
   catch_up(2);
   EXPECT_THAT(told(), IsEmpty());
+}
+
+TEST_F(TellingLines, VehiclesThatLackALineAreToldEightAtATimeInTurn) {
+  const DeviceId first = roster().size();
+  std::vector<RosterEntry> vehicles;
+  for (DeviceId device = first; device < first + 20; ++device) {
+    vehicles.push_back({.key = test_key(device).public_key, .vehicle = true});
+    follow({device}, datum);
+    catch_up(device);
+  }
+  mine.roster = RosterAuthority(mine.authority, {}).enrol(roster(), vehicles);
+  draw_next_line(2);
+  for (const DeviceId device : {1U, 2U, first}) catch_up(device);
+  std::set<DeviceId> readers;
+  for (int beacon = 0; beacon < 3; ++beacon) {
+    round();
+    News news{{.orphan = false}};
+    teller.fill_for_vehicles(
+        news, {.followed = &datum, .neighbourhood = &neighbourhood}, peers,
+        {.bytes = 1'000, .out_of_turn = true, .acknowledged = true, .for_vehicles = true}, now);
+    EXPECT_FALSE(news.tellings.at(0).lines[2].empty());
+    EXPECT_EQ(teller.audience().size(), 8U);
+    readers.insert(teller.audience().begin(), teller.audience().end());
+  }
+  EXPECT_EQ(readers.size(), 19U);
+  EXPECT_FALSE(readers.contains(first));
+}
+
+TEST_F(TellingLines, AFixedNewcomerIsHeardThoughVehiclesFillTheTable) {
+  speakers.clear();
+  peers.clear();
+  const DeviceId first = roster().size();
+  std::vector<RosterEntry> vehicles;
+  for (DeviceId device = first; device < first + kMaxNeighbours; ++device) {
+    vehicles.push_back({.key = test_key(device).public_key, .vehicle = true});
+    follow({device}, datum);
+  }
+  mine.roster = RosterAuthority(mine.authority, {}).enrol(roster(), vehicles);
+  round();
+  speakers.clear();
+  now = now + pace.silence;
+  follow({3}, datum);
+  round();
+  EXPECT_NE(peers.find(3), nullptr);
 }
 
 TEST_F(TellingLines, ANeighbourThatIsAheadIsToldNothing) {
