@@ -64,7 +64,9 @@ class Road : public testing::Test {
       node.out_of_turn.clear();
       node.rooms.clear();
     }
-    const Counter end = now + rounds * pace.period;
+    run_until(now + rounds * pace.period);
+  }
+  void run_until(Counter end) {
     while (true) {
       const auto next =
           std::ranges::min_element(nodes, {}, [](const Node& each) { return each.links->next_round(); });
@@ -187,6 +189,18 @@ TEST_F(Road, VehiclesGetNewsEveryOtherRoundButNoneWhileASuccessorIsAwaited) {
   run(20);
   EXPECT_EQ(beacons_for_vehicles(7), 0);
   EXPECT_TRUE(nodes[7].told.at_front);
+}
+
+TEST_F(Road, NewsForAFixedNeighbourDoesNotWaitForEncoresInTraffic) {
+  for (const DeviceId vehicles : {0U, kMostVehicles}) {
+    add(vehicles);
+    run(100);
+    run_until(nodes[7].told.next + pace.slot);
+    Links& links = *nodes[7].links;
+    links.set_air({.scheduled = true, .has_encores = true});
+    links.hurry(now);
+    EXPECT_EQ(links.next_round() < nodes[7].told.next, vehicles > 0);
+  }
 }
 
 TEST(Sweep, AVehicleLeavesASlotNearThatOfADeviceThatItHasOnlyOverheard) {
