@@ -107,7 +107,7 @@ void Bookkeeper::run_copies() {
   keys.run();
   scrubber.run();
   relapses.run();
-  hand_over.run(near.take_left_with_a_lead());
+  hand_over.run(near.take_unled());
   pruner.free_if_needed();
 }
 

@@ -40,6 +40,7 @@ class WholeAir final : public Air {
   [[nodiscard]] std::span<const RadioPeer> peers() const override { return heard; }
   [[nodiscard]] bool can_call(DeviceId gateway) const override { return gateway == overheard; }
   [[nodiscard]] bool is_in_a_crowd() const override { return in_a_crowd; }
+  [[nodiscard]] bool is_in_traffic() const override { return in_traffic; }
   [[nodiscard]] std::size_t frame_payload() const override { return payload; }
   [[nodiscard]] Nanos hop_time(std::size_t bytes) const override {
     return kMillisecond + static_cast<Nanos>(bytes) * byte_time;
@@ -55,6 +56,7 @@ class WholeAir final : public Air {
   std::vector<DeviceId> sought;
   std::array<Nanos, kPriorities> delays{};
   bool in_a_crowd = false;
+  bool in_traffic = false;
   std::size_t payload = 1000;
   Nanos byte_time = kMicrosecond;
 };

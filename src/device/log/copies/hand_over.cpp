@@ -35,8 +35,8 @@ net::Path HandOver::holders_of(const LogState& state, Seq seq, DeviceId vehicle)
   return holders;
 }
 
-void HandOver::run(const RangeSet& left_with_a_lead) {
-  if (!left_with_a_lead.empty()) spared_ = spared_ | left_with_a_lead;
+void HandOver::run(const RangeSet& unled) {
+  if (!unled.empty()) unled_ = unled_ | unled;
   if (context_.now < look_at_ || !context_.moves()) return;
   look_at_ = context_.now + kSecond / 2;
   const LogId log{context_.self(), context_.boot()};
@@ -63,11 +63,11 @@ void HandOver::run(const RangeSet& left_with_a_lead) {
 void HandOver::pass_receipts(const LogId& log) {
   const LogState& state = store_.state(log);
   const Seq first = std::max(passed_, ledger_.first_since(log, context_.now - kClearWithin / 2));
-  spared_.remove({0, first});
-  RangeSet places =
-      (state.copied & state.sendable() & RangeSet(first, state.end)) - state.archived() - spared_;
-  // In a jam, these are the ones whose holders have each been told that another leads.
-  if (places.empty() || (!archives_.flows() && !replicator_.is_jammed())) return;
+  unled_.remove({0, first});
+  RangeSet places = (state.copied & state.sendable() & RangeSet(first, state.end)) - state.archived();
+  // One that is passed a receipt takes itself for the lead.
+  if (!ledger_.passes_receipts()) places = places & unled_;
+  if (places.empty()) return;
   const net::Path holders = holders_of(state, places.first(), context_.self());
   const auto to = std::ranges::find_if(holders, [&](DeviceId one) { return context_.peer(one) != nullptr; });
   passed_ = places.first() + 1;

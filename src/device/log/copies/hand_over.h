@@ -25,8 +25,8 @@ class HandOver {
         ledger_(ledger),
         watch_(watch) {}
 
-  /// Called at least once for each beacon, with the new entries for which no receipt need be passed on.
-  void run(const RangeSet& left_with_a_lead);
+  /// Called at least once for each beacon, with what `NearCopies::take_unled` gives.
+  void run(const RangeSet& unled);
   /// Asks a holder to have its far copy of the entry proved, unless it is being asked already. Returns since
   /// when it has been.
   Uptime ask_to_assure(DeviceId holder, const Place& place);
@@ -76,8 +76,8 @@ class HandOver {
   const HolderWatch& watch_;
   Uptime started_ = context_.now;
   Uptime look_at_;
-  Seq passed_ = 0;   ///< Of the present log. Nothing before it is tried again.
-  RangeSet spared_;  ///< Nor are these.
+  Seq passed_ = 0;  ///< Of the present log. Nothing before it is tried again.
+  RangeSet unled_;
   Deadline pass_at_ = Uptime{};
   Deadline ask_at_ = Uptime{};  ///< Neither is set while its request is out.
   Uptime renew_at_;

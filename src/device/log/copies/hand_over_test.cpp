@@ -8,6 +8,8 @@
 namespace meshtime {
 namespace {
 
+using Rule = net::Heading::Rule;
+
 constexpr DeviceId kVehicle = 44;
 
 /// A surveyed tunnel, along which the vehicle drives to and fro, past a device every six seconds.
@@ -40,6 +42,29 @@ struct Road : LogMesh {
   }
   [[nodiscard]] bool is_reported(const StampResult& issued) const {
     return std::ranges::any_of(live_holders(issued), [&](DeviceId one) { return report(one).exposed > 0; });
+  }
+  /// Only the fixed devices' hops are slow.
+  void set_jam(bool is_on) {
+    for (Node& node : nodes) {
+      node.air.in_traffic = true;
+      node.air.delays.at(static_cast<std::size_t>(Priority::exposed)) =
+          is_on && node.device != kVehicle ? 10 * kSecond : 0;
+    }
+    run(kSecond);
+    sent.clear();
+  }
+  /// The requests of that class that have set out.
+  [[nodiscard]] int journeys(Priority priority, Rule rule, std::optional<DeviceId> from = {}) const {
+    int count = 0;
+    for (const auto& [sender, parcel] : sent) {
+      if (sender != from.value_or(sender) || parcel.kind != MessageKind::record) continue;
+      for (Reader in(parcel.body); parcel.priority == priority && in.ok() && !in.rest().empty();) {
+        const net::Packet packet = net::read_packet(in);
+        count += packet.topic == net::Packet::Topic::request && packet.behind.empty() &&
+                 packet.heading.rule == rule;
+      }
+    }
+    return count;
   }
 };
 
@@ -307,6 +332,86 @@ TEST(HandOver, NobodyReportsALateStampInACalmHour) {
             << node.device << " in turn " << turn << " of " << gateways.size();
     }
   }
+}
+
+TEST(HandOver, AnEntryHasALeadThoughTheOneThatWasFirstAskedDoesNotAnswer) {
+  Road road(1, {});
+  std::optional<DeviceId> deaf;
+  for (DeviceId device = 0; device < kVehicle; ++device) {
+    road.filter(device, device, [&deaf, device](const net::Packet& packet) {
+      if (packet.priority != Priority::stamps || packet.topic != net::Packet::Topic::request) return true;
+      const std::optional<Request> request = decode_request(packet.body);
+      if (!deaf && request->wants_receipt && !request->lead) deaf = device;
+      return deaf != device;
+    });
+  }
+  for (int turn = 0; turn < 12; ++turn, deaf.reset()) {
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    road.run(5 * kClearWithin / 12);
+    EXPECT_TRUE(deaf && road.is_clear(issued)) << turn;
+  }
+}
+
+/// The vehicle is parked, and both gateways lie further off than a fall.
+struct JammedRoad : Road {
+  JammedRoad() : Road(1, {kVehicle - 2, kVehicle - 1}) {
+    is_parked = true;
+    run(3 * kClearWithin);
+    set_jam(true);
+  }
+  static DeviceId lead_of(const StampResult& issued) {
+    return lead_among(std::array{issued.receipts.at(0).holder, issued.receipts.at(1).holder}, kVehicle);
+  }
+};
+
+TEST(HandOver, InAJamAnEntryMakesOneShortJourneyAndIsUploadedOnSpareAir) {
+  JammedRoad road;
+  std::vector<StampResult> issued;
+  for (int left = 10; left > 0; --left) {
+    issued.push_back(road.await(road.stamp(kVehicle)));
+    road.run(kClearWithin / 6);
+    EXPECT_TRUE(road.is_clear(issued.back()));
+    road.run(kClearWithin / 3);
+  }
+  EXPECT_EQ(road.journeys(Priority::exposed, Rule::away), 10);
+  EXPECT_EQ(road.journeys(Priority::exposed, Rule::inward), 0);
+  EXPECT_EQ(road.journeys(Priority::health, Rule::inward), 0);
+  EXPECT_EQ(road.journeys(Priority::health, Rule::along, kVehicle), 0);
+  EXPECT_EQ(road.archived(kVehicle - 1, issued), issued.size());
+  // Nobody has told it.
+  EXPECT_EQ(road.report(kVehicle).exposed, 10U);
+
+  road.set_jam(false);
+  road.run(4 * kClearWithin);
+  EXPECT_EQ(road.report(kVehicle).exposed, 0U);
+  const auto is_its_receipt = [](const auto& row) {
+    const std::optional<RowPlace> place = parse_place(bytes_of(row.first));
+    return place && place->log.device == kVehicle && place->kind == RowPlace::Kind::receipt;
+  };
+  EXPECT_EQ(std::ranges::count_if(road.nodes[kVehicle - 1].archive.rows, is_its_receipt), 20);
+}
+
+TEST(HandOver, InAJamALeadThatDiesIsReplacedAtOnceAndOneThatKeepsNothingInTheEnd) {
+  for (const bool dies : {true, false}) {
+    JammedRoad road;
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    const DeviceId lead = JammedRoad::lead_of(issued);
+    dies ? road.stop(lead) : void(road.nodes[lead].disk = {});
+    const Nanos end = road.now + (dies ? 0 : kGoneAfter) + kClearWithin;
+    for (; !road.is_clear(issued) && road.now < end; road.run(5 * kSecond))
+      ASSERT_GT(road.report(kVehicle).exposed, 0U);
+    EXPECT_TRUE(road.is_clear(issued)) << dies;
+  }
+}
+
+TEST(HandOver, InTrafficAVehicleAsksEachHolderOnceForEachEntryAndSeldomAnythingElse) {
+  Road road(1, {});
+  road.set_jam(false);
+  // No holder has had its lines.
+  road.nodes[kVehicle].odd_certificate = true;
+  for (int left = 10; left > 0; --left, road.run(kClearWithin / 4)) road.await(road.stamp(kVehicle));
+  EXPECT_EQ(road.journeys(Priority::stamps, Rule::along, kVehicle), 20);
+  EXPECT_LE(road.journeys(Priority::health, Rule::along, kVehicle), 8);
 }
 
 }  // namespace

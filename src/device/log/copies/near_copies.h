@@ -51,8 +51,8 @@ class NearCopies {
   [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
 
   [[nodiscard]] const Backlog& backlog() const { return backlog_; }
-  /// A vehicle's entries of this start that a holder has undertaken to send on in a jam, since the last call.
-  RangeSet take_left_with_a_lead() { return std::exchange(left_with_a_lead_, {}); }
+  /// A vehicle's entries of this start whose holders were each told that another leads, since the last call.
+  RangeSet take_unled() { return std::exchange(unled_, {}); }
   [[nodiscard]] Uptime last_receipt_at() const { return last_receipt_at_; }
   /// Those in reach that had no room when they were last asked, unless that was long ago.
   [[nodiscard]] std::vector<DeviceId> full_neighbours() const;
@@ -148,7 +148,7 @@ class NearCopies {
   Flights flights_;  ///< Alarms first, then the oldest, and last one in the background.
   Deadline look_at_;
   std::vector<DeviceId> last_holders_;
-  RangeSet left_with_a_lead_;
+  RangeSet unled_;
   Nanos round_trip_ = 0;
   Uptime last_receipt_at_;
   // A stamp is issued short only once a neighbour that has come back would have been heard:
