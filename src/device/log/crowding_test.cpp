@@ -168,6 +168,34 @@ TEST(Crowding, InAPanelSlowUploadsGatherAndGetAFarCopy) {
   }
 }
 
+TEST(Crowding, AnUploadThatIsOvertakenNeedsNoSecondJourney) {
+  Drive mesh(6);
+  mesh.set_byte_time(32 * kMicrosecond);
+  mesh.crowd(5);
+  mesh.await(mesh.stamp(5));
+  mesh.run(10 * kSecond);
+  const std::size_t from = mesh.sent.size();
+  std::optional<std::pair<DeviceId, Parcel>> held_up;
+  for (const DeviceId gateway : {0U, 1U}) {
+    mesh.nodes[gateway].on_packet = [&](Bytes&) {
+      if (held_up || mesh.sent.back().second.priority != Priority::exposed) return true;
+      held_up = mesh.sent.back();
+      return false;
+    };
+  }
+  const StampResult first = mesh.await(mesh.stamp(5));
+  mesh.run(4 * kSecond);
+  const StampResult second = mesh.await(mesh.stamp(5));
+  while (mesh.archived(1, {second}) == 0) mesh.run(100 * kMillisecond);
+  ASSERT_EQ(mesh.archived(1, {first}), 0U);
+  const auto& [relay, parcel] = held_up.value();
+  LogMesh::Node& gateway = mesh.nodes[parcel.to.value()];
+  gateway.log->on_message(relay, parcel.kind, parcel.body, gateway.now());
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(mesh.archived(1, {first}), 1U);
+  EXPECT_EQ(mesh.requests(5, Rule::inward, Priority::exposed, from), 2);
+}
+
 TEST(Crowding, ANewStampPassesItsOwnDevicesOldBacklogInEveryQueue) {
   Drive mesh(8);
   mesh.set_cables(false);
