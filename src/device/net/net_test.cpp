@@ -96,6 +96,20 @@ TEST_F(Relay, PacketsThatWaitForOneNeighbourShareAMessage) {
   EXPECT_EQ(deliver(1, true).size(), 3);
 }
 
+TEST_F(Relay, OnSlowAirClearRecordsWaitForExposedOnesButNotForEver) {
+  air.delays.at(static_cast<std::size_t>(Priority::exposed)) = kSecond;
+  forwarder.send({.priority = Priority::exposed, .heading = {.rule = Heading::Rule::inward}});
+  take_from_3(1, 100);
+  ASSERT_EQ(air.waiting.size(), 1);
+  wait(30 * kSecond);
+  forwarder.run();
+  ASSERT_EQ(air.waiting.size(), 2);
+  take_from_3(2, 100);
+  EXPECT_EQ(deliver(1, true).at(0).priority, Priority::exposed);
+  EXPECT_EQ(deliver(1, true).at(0).serial, 1);
+  EXPECT_EQ(deliver(1, true).at(0).serial, 2);
+}
+
 TEST_F(Relay, AQueueMarksRequestsAndThenTurnsThemBack) {
   for (std::uint8_t serial = 0; air.waiting.size() < 2; ++serial) {
     ASSERT_LE(serial * context.usual_bytes(), Forwarder::kMaxQueuedBytes / 2);
