@@ -43,13 +43,14 @@ struct Road : LogMesh {
   [[nodiscard]] bool is_reported(const StampResult& issued) const {
     return std::ranges::any_of(live_holders(issued), [&](DeviceId one) { return report(one).exposed > 0; });
   }
-  /// Only the fixed devices' hops are slow.
+  /// The vehicle's own hops are not slow enough to show it.
   void set_jam(bool is_on) {
     for (Node& node : nodes) {
       node.air.in_traffic = true;
       node.air.delays.at(static_cast<std::size_t>(Priority::exposed)) =
           is_on && node.device != kVehicle ? 10 * kSecond : 0;
     }
+    nodes[kVehicle].air.delays.at(static_cast<std::size_t>(Priority::stamps)) = is_on ? kSecond / 5 : 0;
     run(kSecond);
     sent.clear();
   }
@@ -375,7 +376,7 @@ TEST(HandOver, InAJamAnEntryMakesOneShortJourneyAndIsUploadedOnSpareAir) {
   }
   EXPECT_EQ(road.journeys(Priority::exposed, Rule::away), 10);
   EXPECT_EQ(road.journeys(Priority::exposed, Rule::inward), 0);
-  EXPECT_EQ(road.journeys(Priority::health, Rule::inward), 0);
+  EXPECT_LE(road.journeys(Priority::health, Rule::inward), 1) << "which is its checkpoint";
   EXPECT_EQ(road.journeys(Priority::health, Rule::along, kVehicle), 0);
   EXPECT_EQ(road.archived(kVehicle - 1, issued), issued.size());
   // Nobody has told it.
@@ -404,14 +405,34 @@ TEST(HandOver, InAJamALeadThatDiesIsReplacedAtOnceAndOneThatKeepsNothingInTheEnd
   }
 }
 
-TEST(HandOver, InTrafficAVehicleAsksEachHolderOnceForEachEntryAndSeldomAnythingElse) {
+TEST(HandOver, InTrafficAVehicleAsksEachHolderOnceForEachEntryAndSeldomWhatItHolds) {
   Road road(1, {});
   road.set_jam(false);
+  int inventories = 0;
+  road.filter(0, kVehicle - 1, [&](const net::Packet& packet) {
+    inventories += packet.topic == net::Packet::Topic::request && decode_request(packet.body)->inventory;
+    return true;
+  });
   // No holder has had its lines.
   road.nodes[kVehicle].odd_certificate = true;
   for (int left = 10; left > 0; --left, road.run(kClearWithin / 4)) road.await(road.stamp(kVehicle));
   EXPECT_EQ(road.journeys(Priority::stamps, Rule::along, kVehicle), 20);
-  EXPECT_LE(road.journeys(Priority::health, Rule::along, kVehicle), 8);
+  EXPECT_LE(inventories, 8);
+}
+
+TEST(HandOver, InTrafficAVehiclesStampsOfOneBlastShareAnEntry) {
+  for (const bool in_traffic : {false, true}) {
+    Road road(1, {});
+    road.nodes[kVehicle].air.in_traffic = in_traffic;
+    std::vector<std::uint64_t> tickets;
+    for (int left = 5; left > 0; --left, road.run(kSecond * 2 / 5)) tickets.push_back(road.stamp(kVehicle));
+    road.run(kSecond / 2);
+    for (const std::uint64_t ticket : tickets) EXPECT_EQ(road.results.at(ticket).copies, 3);
+    EXPECT_EQ(road.report(kVehicle).entries, in_traffic ? 1U : 5U);
+    const Nanos raised = road.now;
+    road.alarm(kVehicle);
+    EXPECT_LT(road.now - raised, kSecond / 4);
+  }
 }
 
 }  // namespace

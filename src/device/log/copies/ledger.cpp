@@ -180,6 +180,12 @@ bool Ledger::is_heard_of(DeviceId device) const {
   });
 }
 
+// It takes as many calls as a stamp's entry, so it must not hold those up.
+bool Ledger::passes_receipts() const {
+  const bool is_slow = context_.air.delay(Priority::stamps) > context_.air.beacon_period() / 8;
+  return archives_.flows() && !(archives_.is_jammed() && is_slow);
+}
+
 // On crowded air the lead is more likely slow than false, and a second copy would slow it more.
 Nanos Ledger::chance_of_others(Nanos in_calm) const {
   return archives_.is_jammed() ? kChanceInAJam : archives_.is_crowded() ? kHoldersChance : in_calm;

@@ -118,8 +118,8 @@ class Ledger {
   /// stopped.
   [[nodiscard]] bool needs_inventory(const LogId& log) const;
 
-  /// Whether a vehicle gives the lead the other holder's receipt. That is worth a message only for an upload.
-  [[nodiscard]] bool passes_receipts() const { return archives_.flows() && !archives_.is_jammed(); }
+  /// Whether a vehicle gives the lead the other holder's receipt, which spares that one an upload.
+  [[nodiscard]] bool passes_receipts() const;
   /// Whether it is time to learn if others have got a vehicle's entries to the archives.
   [[nodiscard]] bool awaits_others(const LogId& log) const;
 

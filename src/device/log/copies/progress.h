@@ -27,6 +27,9 @@ class Progress {
   /// About how long a batch would now take, at least.
   [[nodiscard]] Nanos takes(Uptime now) const { return std::max(round_trip_, silence(now)); }
 
+  /// Whether that leaves most of a stamp's minute.
+  [[nodiscard]] bool is_prompt(Uptime now) const { return takes(now) <= kClearWithin / 4; }
+
   /// How long to wait for the answer to a batch, where each hop there and back takes `calm` on empty air.
   [[nodiscard]] Nanos patience(Nanos hops, Nanos calm) const {
     const Nanos queues = std::max(std::min(kHopsOfQueues * calm, kLongestTrip), 3 * round_trip_);
