@@ -1,6 +1,7 @@
 // When the air is short, entries are few, each makes one journey, and new ones wait for no backlog.
 #include <gtest/gtest.h>
 
+#include "device/log/exchange/replicator.h"
 #include "device/log/test_mesh.h"
 #include "device/net/net.h"
 
@@ -139,15 +140,13 @@ TEST(Crowding, AFarCopyOnTheSurveyDoesNotWaitForTheNeighboursLists) {
 }
 
 TEST(Crowding, AFarCopyWithNoTimeBringsItsEvidenceAtOnce) {
-  Drive mesh(30);
-  mesh.set_cables(false);
-  mesh.nodes[29].timeless = mesh.nodes[29].odd_certificate = true;
-  mesh.run(kClearWithin + 10 * kSecond);
-  const std::size_t from = mesh.sent.size();
-  const StampResult issued = mesh.await(mesh.stamp(29));
-  mesh.run(10 * kSecond);
-  EXPECT_LE(mesh.holders_of(issued).at(0), 29 - kDevicesInAFall);
-  EXPECT_EQ(mesh.requests(29, Rule::away, Priority::exposed, from), 1);
+  const auto form_for = [](Status status) {
+    return Replicator::least_form({.heading = {Rule::away}, .priority = Priority::exposed},
+                                  {.stamps = {{.answer = {.status = status}}}});
+  };
+  EXPECT_EQ(form_for(Status::unsynchronized), Form::whole);
+  EXPECT_EQ(form_for(Status::holdover), Form::lean);
+  EXPECT_EQ(form_for(Status::synchronized), Form::lean);
 }
 
 TEST(Crowding, InAPanelSlowUploadsGatherAndGetAFarCopy) {
@@ -185,6 +184,9 @@ TEST(Crowding, AnUploadThatIsOvertakenNeedsNoSecondJourney) {
   }
   const StampResult first = mesh.await(mesh.stamp(5));
   mesh.run(4 * kSecond);
+  // The next leaves the gateway with other evidence.
+  mesh.nodes[5].odd_certificate = true;
+  mesh.nodes[5].ageing = kSecond;
   const StampResult second = mesh.await(mesh.stamp(5));
   while (mesh.archived(1, {second}) == 0) mesh.run(100 * kMillisecond);
   ASSERT_EQ(mesh.archived(1, {first}), 0U);
