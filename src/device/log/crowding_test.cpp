@@ -74,22 +74,23 @@ TEST(Crowding, EvidenceThatAnEntryHasAlreadyDoesNotCloseIt) {
   EXPECT_EQ(mesh.report(0).entries, 1U);
 }
 
-TEST(Crowding, ABatteryMakesFewerEntriesAsItsBacklogAges) {
+TEST(Crowding, ABusyBatteryMakesFewerEntriesAsItsBacklogAges) {
   Drive mesh(30, true);
   mesh.set_cables(false);
   mesh.run(kClearWithin);
   mesh.swallow(Rule::away);
   mesh.crowd(29);
-  const auto entries_in = [&](int seconds) {
+  const auto entries_in = [&](int seconds, int each_second) {
     const std::uint64_t before = mesh.report(29).entries;
-    for (int tenth = 0; tenth < 10 * seconds; ++tenth) {
+    for (int left = seconds * each_second; left > 0; --left) {
       mesh.stamp(29);
-      mesh.run(100 * kMillisecond);
+      mesh.run(kSecond / each_second);
     }
     return mesh.report(29).entries - before;
   };
-  entries_in(15);
-  EXPECT_NEAR(static_cast<double>(entries_in(20)), 10, 1);
+  entries_in(15, 10);
+  EXPECT_NEAR(static_cast<double>(entries_in(20, 10)), 10, 1);
+  EXPECT_GE(entries_in(20, 1), 17U);
 }
 
 TEST(Crowding, AfterACutHoldersLeaveALivingNeighboursBacklogToIt) {
