@@ -302,12 +302,14 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A holder never sent on an entry that it had repaired](records/heir-forgets-a-repaired-entry.md)
 - [A holder whose disk had stalled erased the last copy](records/stalled-holder-erases-the-last-copy.md)
 - [A holder whose disk was dead was never asked again](records/stalled-holder-is-not-asked-again.md)
+- [A holder's new stamps waited for a vehicle's whole backlog](records/new-stamps-waited-for-a-vehicles-backlog.md)
 - [A log that was half restored was called clear](records/half-restored-log-is-called-clear.md)
 - [A lost end was mended into silence](records/lost-end-was-mended-into-silence.md)
 - [A mirror on its own host took records into a hidden archive](records/mirror-gave-to-its-hidden-archive.md)
 - [A mirror took back all that it had retired](records/mirror-took-back-what-was-retired.md)
 - [A moving vehicle made only 256 lost copies again, ever more seldom](records/vehicle-makes-lost-copies-slowly.md)
 - [A new device in an old mine marked its stamps as possible retries](records/a-new-device-marked-its-stamps-as-retries.md)
+- [A new stamp was starved by its own device's backlog](records/new-stamps-starved-behind-a-backlog.md)
 - [A parked vehicle forgot a holder that was only cut off](records/vehicle-forgot-a-holder-that-was-only-cut-off.md)
 - [A paused holder erased the last copy](records/paused-holder-erases-the-last-copy.md)
 - [A record and a receipt were served from a commit that was not saved](records/unsaved-commit-is-served.md)
@@ -490,6 +492,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [R781: A fall near a gateway at its limit takes old stamps](records/r781-fall-near-a-gateway-at-its-limit.md)
 - [R990: records are given up to an unmounted folder on its first use](records/r990-first-use-of-an-unmounted-folder.md)
 - [R1900: A first run gave records to a mount point that nothing listed](records/r1900-first-run-under-an-unlisted-mount-point.md)
+- [R2003: A fall near a busy gateway took old stamps](records/r2003-fall-near-a-busy-gateway.md)
 - [Readers guessed wrongly where a commit ended](records/half-of-a-commit.md)
 - [Readings took the room that was kept for alarms](records/readings-took-the-room-for-alarms.md)
 - [Records were given up to a disk that was not mounted](records/given-up-to-an-unmounted-disk.md)

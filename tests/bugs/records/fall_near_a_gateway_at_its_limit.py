@@ -11,5 +11,4 @@ def case(folder: Path) -> None:
     lost = [old_stamps_lost("_busy_gateway_and_dead_end.toml", 500, folder / str(seed), "--seed", seed)
             for seed in range(1, 6)]
     print("lost:", *lost)
-    require(lost.count(0) >= 3 and max(lost) <= 100, f"the falls take {lost} old stamps, which is more than is known")
     require(not any(lost), f"{sum(lost)} stamps that were over a minute old are lost")

@@ -6,7 +6,7 @@ from rig import require
 
 from _falls import old_stamps_lost, require_only_the_fall_to_blame
 
-MOST_LOST = 1200  # By the open bug.
+MOST_LOST = 700  # By the open bug.
 
 
 def case(folder: Path) -> None:

@@ -1,7 +1,4 @@
-"""A fall near a busy gateway seldom takes more than the stamps of its last minute, even at a dead end.
-
-What it does take is R2003, on about one seed in nine.
-"""
+"""A fall near a busy gateway seldom takes more than the stamps of its last minute, even at a dead end."""
 
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,4 +14,4 @@ def case(folder: Path) -> None:
 
     with ThreadPoolExecutor(2) as pool:
         lost = [*pool.map(lost_on, range(1, 13))]
-    require(sum(map(bool, lost)) <= 3 and sum(lost) <= 10, f"stamps that were over a minute old are lost: {lost}")
+    require(sum(map(bool, lost)) <= 1 and sum(lost) <= 5, f"stamps that were over a minute old are lost: {lost}")
