@@ -1,6 +1,7 @@
 // When the air is short, entries are few, each makes one journey, and new ones wait for no backlog.
 #include <gtest/gtest.h>
 
+#include "device/log/exchange/replicator.h"
 #include "device/log/test_mesh.h"
 #include "device/net/net.h"
 
@@ -73,22 +74,23 @@ TEST(Crowding, EvidenceThatAnEntryHasAlreadyDoesNotCloseIt) {
   EXPECT_EQ(mesh.report(0).entries, 1U);
 }
 
-TEST(Crowding, ABatteryMakesFewerEntriesAsItsBacklogAges) {
+TEST(Crowding, ABusyBatteryMakesFewerEntriesAsItsBacklogAges) {
   Drive mesh(30, true);
   mesh.set_cables(false);
   mesh.run(kClearWithin);
   mesh.swallow(Rule::away);
   mesh.crowd(29);
-  const auto entries_in = [&](int seconds) {
+  const auto entries_in = [&](int seconds, int each_second) {
     const std::uint64_t before = mesh.report(29).entries;
-    for (int tenth = 0; tenth < 10 * seconds; ++tenth) {
+    for (int left = seconds * each_second; left > 0; --left) {
       mesh.stamp(29);
-      mesh.run(100 * kMillisecond);
+      mesh.run(kSecond / each_second);
     }
     return mesh.report(29).entries - before;
   };
-  entries_in(15);
-  EXPECT_NEAR(static_cast<double>(entries_in(20)), 10, 1);
+  entries_in(15, 10);
+  EXPECT_NEAR(static_cast<double>(entries_in(20, 10)), 10, 1);
+  EXPECT_GE(entries_in(20, 1), 17U);
 }
 
 TEST(Crowding, AfterACutHoldersLeaveALivingNeighboursBacklogToIt) {
@@ -139,15 +141,13 @@ TEST(Crowding, AFarCopyOnTheSurveyDoesNotWaitForTheNeighboursLists) {
 }
 
 TEST(Crowding, AFarCopyWithNoTimeBringsItsEvidenceAtOnce) {
-  Drive mesh(30);
-  mesh.set_cables(false);
-  mesh.nodes[29].timeless = mesh.nodes[29].odd_certificate = true;
-  mesh.run(kClearWithin + 10 * kSecond);
-  const std::size_t from = mesh.sent.size();
-  const StampResult issued = mesh.await(mesh.stamp(29));
-  mesh.run(10 * kSecond);
-  EXPECT_LE(mesh.holders_of(issued).at(0), 29 - kDevicesInAFall);
-  EXPECT_EQ(mesh.requests(29, Rule::away, Priority::exposed, from), 1);
+  const auto form_for = [](Status status) {
+    return Replicator::least_form({.heading = {Rule::away}, .priority = Priority::exposed},
+                                  {.stamps = {{.answer = {.status = status}}}});
+  };
+  EXPECT_EQ(form_for(Status::unsynchronized), Form::whole);
+  EXPECT_EQ(form_for(Status::holdover), Form::lean);
+  EXPECT_EQ(form_for(Status::synchronized), Form::lean);
 }
 
 TEST(Crowding, InAPanelSlowUploadsGatherAndGetAFarCopy) {
@@ -185,6 +185,9 @@ TEST(Crowding, AnUploadThatIsOvertakenNeedsNoSecondJourney) {
   }
   const StampResult first = mesh.await(mesh.stamp(5));
   mesh.run(4 * kSecond);
+  // The next leaves the gateway with other evidence.
+  mesh.nodes[5].odd_certificate = true;
+  mesh.nodes[5].ageing = kSecond;
   const StampResult second = mesh.await(mesh.stamp(5));
   while (mesh.archived(1, {second}) == 0) mesh.run(100 * kMillisecond);
   ASSERT_EQ(mesh.archived(1, {first}), 0U);
