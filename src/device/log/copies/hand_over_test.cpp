@@ -405,6 +405,34 @@ TEST(HandOver, InAJamALeadThatDiesIsReplacedAtOnceAndOneThatKeepsNothingInTheEnd
   }
 }
 
+TEST(HandOver, InAJamFarCopiesThatAreSwallowedDoNotKeepAnEntryFromTheArchives) {
+  JammedRoad road;
+  road.filter(0, kVehicle - 1, [](const net::Packet& packet) { return packet.heading.rule != Rule::away; });
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  road.run(2 * kClearWithin);
+  EXPECT_EQ(road.archived(kVehicle - 1, {issued}), 1U);
+}
+
+// Each of the vehicle's starts has a log of its own, as each of many vehicles would.
+TEST(HandOver, InTrafficTheBacklogOfManyLogsGoesUpTogether) {
+  JammedRoad road;
+  road.set_jam(false);
+  for (const DeviceId gateway : {kVehicle - 2, kVehicle - 1})
+    road.nodes[gateway].log->set_cable(false, road.nodes[gateway].now());
+  road.run(2 * kClearWithin);
+  std::vector<StampResult> issued;
+  for (int left = 20; left > 0; --left, road.start(kVehicle), road.run(15 * kSecond))
+    issued.push_back(road.await(road.stamp(kVehicle)));
+  road.stop(kVehicle);
+  road.set_jam(true);
+  for (const DeviceId gateway : {kVehicle - 2, kVehicle - 1})
+    road.nodes[gateway].log->set_cable(true, road.nodes[gateway].now());
+  while (road.archived(kVehicle - 1, issued) == 0 && road.now < 20 * kClearWithin) road.run(kSecond);
+  // Answers gather for a second at each relay.
+  road.run(3 * kClearWithin / 2);
+  EXPECT_EQ(road.archived(kVehicle - 1, issued), issued.size());
+}
+
 TEST(HandOver, InTrafficAVehicleAsksEachHolderOnceForEachEntryAndSeldomWhatItHolds) {
   Road road(1, {});
   road.set_jam(false);

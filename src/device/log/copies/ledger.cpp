@@ -182,7 +182,7 @@ bool Ledger::is_heard_of(DeviceId device) const {
 
 // It takes as many calls as a stamp's entry, so it must not hold those up.
 bool Ledger::passes_receipts() const {
-  const bool is_slow = context_.air.delay(Priority::stamps) > context_.air.beacon_period() / 8;
+  const bool is_slow = context_.air.delay(Priority::stamps) > context_.air.beacon_period() / 3;
   return archives_.flows() && !(archives_.is_jammed() && is_slow);
 }
 
