@@ -429,11 +429,11 @@ TEST(HandOver, InTrafficTheBacklogOfManyLogsGoesUpTogether) {
     road.nodes[gateway].log->set_cable(true, road.nodes[gateway].now());
   while (road.archived(kVehicle - 1, issued) == 0 && road.now < 20 * kClearWithin) road.run(kSecond);
   // Answers gather for a second at each relay.
-  road.run(3 * kClearWithin / 2);
+  road.run(kClearWithin / 2);
   EXPECT_EQ(road.archived(kVehicle - 1, issued), issued.size());
 }
 
-TEST(HandOver, InTrafficAVehicleAsksEachHolderOnceForEachEntryAndSeldomWhatItHolds) {
+TEST(HandOver, InTrafficAVehicleSeldomAsksAHolderWhatItHas) {
   Road road(1, {});
   road.set_jam(false);
   int inventories = 0;
@@ -441,8 +441,6 @@ TEST(HandOver, InTrafficAVehicleAsksEachHolderOnceForEachEntryAndSeldomWhatItHol
     inventories += packet.topic == net::Packet::Topic::request && decode_request(packet.body)->inventory;
     return true;
   });
-  // No holder has had its lines.
-  road.nodes[kVehicle].odd_certificate = true;
   for (int left = 10; left > 0; --left, road.run(kClearWithin / 4)) road.await(road.stamp(kVehicle));
   EXPECT_EQ(road.journeys(Priority::stamps, Rule::along, kVehicle), 20);
   EXPECT_LE(inventories, 8);
