@@ -113,7 +113,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Trails across a power cut](records/trails-across-a-power-cut.md) | Trails are saved unsigned every 20 s, and the next start signs them. | Stands. |
 | [Trusting the issuer less](records/trusting-the-issuer-less.md) | A receipt states its holder's own bounds and the reading's age, which limits how far an issuer can move a stamp. | Stands. |
 | [Turns of alarms](records/turns-of-alarms.md) | Alarms that have waited go four batches at a time, and only silence counts against a gateway. The last of 75 arrives 9 s after a heal, where it took 124. | Stands. |
-| [Waits and second journeys](records/waits-and-second-journeys.md) | Late stamps of fixed devices were waiting, or travelling twice. Curing that ended the losses in a fall within the stated capacity, and took `aftershocks` to a twentieth of its late stamps. A dense panel's fell only by half, as its first minute's air belongs to the time. | Stands. |
+| [Waits and second journeys](records/waits-and-second-journeys.md) | Late stamps of fixed devices were waiting, or travelling twice. Curing that ended the losses in a fall within the stated capacity, and took `aftershocks` to an eighth of its late stamps. A dense panel's fell only by half, as its first minute's air belongs to the time. | Stands. |
 | [What `clear` rests on](records/what-clear-rests-on.md) | A far holder proves its copy when a client asks, and silence gives null. | Partly replaced: a client is now told only [what is said after it asks](records/one-meaning-of-clear.md), and with no survey the reports go by [lists of neighbours](records/one-map-of-the-tunnels.md). |
 | [What a client does when a stamp gets no reply](records/client-retries.md) | The library resends only events that have a retry key, and reports the rest as in doubt. | Partly replaced: a resent event is [no longer refused](records/a-retry-key-names-an-event.md) after a restart. |
 | [What a record signs](records/record-format.md) | One COSE signature covers a whole batch with its evidence, and only the choice of stamp is unsigned. | Stands. |

@@ -1,6 +1,6 @@
 # Waits and second journeys
 
-Late stamps of fixed devices were waiting, or travelling twice. Curing that ended the losses in a fall within the stated capacity, and took `aftershocks` to a twentieth of its late stamps. A dense panel's fell only by half, as its first minute's air belongs to the time.
+Late stamps of fixed devices were waiting, or travelling twice. Curing that ended the losses in a fall within the stated capacity, and took `aftershocks` to an eighth of its late stamps. A dense panel's fell only by half, as its first minute's air belongs to the time.
 
 Figures are simulated. *Late* is not clear 60 s after having a way out. A seed can move threefold with any change, so only large differences count.
 
@@ -53,11 +53,24 @@ The code is in [experiments/copying](../../experiments/copying/README.md).
 
 ## Results
 
-RESULTS
+These builds also have the changes for vehicles and relays of their day. No seed was tuned on, but for 41031 to 41033 in `aftershocks` and six of the twelve at 25% loss. Rows with a star are from before the gap was limited to busy devices. `aftershocks` then had 19, 51 and 0, and with liars 173, 50 and 31, so that limit may have cost something there.
+
+| late stamps | seeds | before | after |
+| --- | --- | --- | --- |
+| `aftershocks` | 41031 to 41033 | 419, 1,070, 40 | 12, **174**, 0 |
+| with two liars | 9901 to 9903 | 234, 167, 1,440 | **244**, 73, 124 |
+| at 20% loss | 9901 | 4,853 | **2,421** |
+| on four channels | 9901 | 6,803 | **6,917** |
+| `dense-level`, to 300 s for 480 * | 41031 to 41033 | 1,671, 2,156, 1,219 | **699, 1,027, 515** |
+| `small-dense`, to 230 s * | 9901 to 9903 | 1,139, 1,187, 1,102 | **730, 509, 324** |
+| 25% loss, in all | 1 to 12 | 2,451 | 921 |
+| one channel at six a second: late; old stamps lost * | 1 to 40 | 3,191; 132 | 77; 0 |
+| at seven, its stated capacity: old stamps lost * | 9901 to 9906 | | 0, though two seeds had 591 and 335 late |
+| at ten (R5): old stamps lost * | 9901 to 9903 | 1,567, 1,384, 1,411 | **425, 74, 90** |
 
 ## What stands in the way
 
 - **First minutes.** In one `dense-level`, 176 of the first minute's 1,718 stamps got clear in it. The time had the air, and [giving records more costs the time](../air/the-first-minutes.md). Nine in ten of its late stamps are now from the first 100 s. Only a quicker first group can help those.
 - **A panel's gateway** took 4.9 kB a second of the 4.8 that were offered, at 17 calls a message. So a backlog there hardly drains.
 - **A crowded junction** (R252) takes 4 to 27 s for one message over one hop, for a minute or two after the time has come.
-- **`aftershocks` at 20% loss** has a quarter to a half of its stamps late. None of the trials above moved that by a tenth.
+- **`aftershocks` at 20% loss** has a quarter to a half of its stamps late, and none of the trials above moved that by a tenth. On four channels it has two thirds, which was not traced.
