@@ -29,7 +29,7 @@ The first four were found and measured on 0.7. Two of them needed mending:
 - A liar that swallowed a far copy held up the upload until that timed out, which on crowded air is minutes. The upload now waits 30 s.
 - The gap of 2 s doubled the share of stamps that wait over 2 s after a blast at 25% loss, to 13%. It is now only for a device whose last entry had three stamps, which gives 6.9%.
 
-The panel's two rules need a crowd and four channels. Without that condition they made things worse on one channel, 73 late for 16, and at a crowded junction, 470 for 398, with two of the failed trials in as well. There a far copy takes the very air that the uploads wait for.
+The panel's two rules need a crowd and 16 channels. Without that condition they made things worse on one channel, 73 late for 16, and at a crowded junction, 470 for 398, with two of the failed trials in as well. There a far copy takes the very air that the uploads wait for. I first allowed four channels, and R581's mine showed that to be wrong: three seeds had 942 late with the rules, 311 without, and 472 before any of this.
 
 ## What failed
 
@@ -60,7 +60,7 @@ These builds also have the changes for vehicles and relays of their day. No seed
 | `aftershocks` | 41031 to 41033 | 419, 1,070, 40 | 12, **174**, 0 |
 | with two liars | 9901 to 9903 | 234, 167, 1,440 | **244**, 73, 124 |
 | at 20% loss | 9901 | 4,853 | **2,421** |
-| on four channels | 9901 | 6,803 | **6,917** |
+| on four channels, with the panel's rules still on | 9901 | 6,803 | **6,917** |
 | `dense-level`, to 300 s for 480 * | 41031 to 41033 | 1,671, 2,156, 1,219 | **699, 1,027, 515** |
 | `small-dense`, to 230 s * | 9901 to 9903 | 1,139, 1,187, 1,102 | **730, 509, 324** |
 | 25% loss, in all | 1 to 12 | 2,451 | 921 |
