@@ -53,6 +53,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
+| [A relay's share, and a vehicle's chores](air/a-relays-share.md) | A relay calls several neighbours at once and takes shares by its backlog, which took late stamps from 829 to 150 in aftershocks and from about 350 to 5 on one channel. A vehicle's chores back off. | Stands. |
 | [A successor among an accident's stamps](air/a-successor-among-stamps.md) | A successor's edge now demands the air in tunnels too, and orphans are not told the time of dead feeds. In a sealed part with aftershocks, 44 to 47% of the stamps are tight in their group, for 32 to 36%. A plain road gains nothing, and a tighter sweep was left out, as it slows a cold start. | Stands. |
 | [Alarms that flooded the air](air/alarms-that-flooded.md) | A late alarm no longer calls for another gateway while the air is slow and its way seems open. On a dense level with four channels, trials of that took unissued stamps from 791 and 1,293 of 1,660 to about 400, and alarms arrive sooner. | Stands. |
 | [Budgets for what is sent because something is late](air/budgets-for-late-traffic.md) | Each rule that sends because something is late has a budget, which took a crowded junction from 38% of stamps clear in time to 80% or more. | Stands. |
@@ -60,6 +61,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Calls that meet, and rests that were forgiven](air/calls-that-meet.md) | Wide cells at gateways and longer rests on few channels took a dense level from 23 witnessed stamps a second to 35. | Stands. |
 | [Changing slots and groups among sleepers](air/moving-among-sleepers.md) | A device claims a slot before it moves its turn, and names a new group by a check: a cold start went from 2,569 µs to 222. | Stands. |
 | [Finishing bursts, and drawing lots](air/bursts-and-lots.md) | Finishing a burst doubles what a gateway takes, but doubles the wait for a stamp too. Lots harm crowded junctions and vehicles. Neither is in the product yet. | Stands. |
+| [Freight on a crowded road](air/freight-on-a-crowded-road.md) | In a jam each entry makes one short journey and all else waits. That took `busy-road.toml` from 1,300 late stamps to at most 27. A road with five vehicles for each device still cannot carry their stamps clear in time. | Stands. |
 | [How a beacon is authenticated](air/beacon-authentication.md) | A MAC for each neighbour replaces the signature, so a beacon fits one frame: 92 µs and 1.07 mA, against 163 and 1.51. | Stands. |
 | [How the radio sleeps](air/sleeping.md) | Short, frequent listening windows took the median device from 5.15 mA to 1.07. | Partly replaced: [each device's own cells](air/one-owner-of-the-air.md) took the place of shared windows. |
 | [Late stamps in a mine's first minutes](air/the-first-minutes.md) | No trial got a mine's first stamps clear in time without costing its time, so none was kept. | Stands. |

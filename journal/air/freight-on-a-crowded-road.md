@@ -92,7 +92,18 @@ One call for both holders was not built. A fixed device in traffic listens for n
 
 ## Results on new seeds
 
-RESULTS
+None was tuned on. They include the same day's changes to vehicles' turns and to the record path. *Before* is 0.7 with this release's other fixes. Shares are the vehicles', in percent.
+
+| mine | seeds | issued: before; now | clear in 60 s: before; now | late stamps: before; now |
+| --- | --- | --- | --- | --- |
+| `busy-road.toml` | 11 to 13; before, 1 | 99.9; 100 | 52; 98.5 to 99.9 | 1,303; 27, 2 and 3 |
+| trunk of 140 | 11 | 100 | 100 | none |
+| the same at 20% loss | 11 | 67; 99.9 | 9; **39** | 804; **403** |
+| trunk of 80 on four channels | 11 | 83; 100 | 65; 100 | 70; none |
+| trunk of 230 | 11; before, 1 | 81; 100 | 16; **56** | 1,209; **385** |
+| the same with a liar in each neighbourhood, which still loses its lease | 11 | **91** | **19** | **758** |
+
+A single figure is today's. On seed 1, a dead trunk of 190 with a blast that kills two members of the datum issues 99.3%, but only **25%** are clear in time.
 
 ## What stands in the way
 

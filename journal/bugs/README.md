@@ -335,6 +335,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A stuck neighbour's alarms were never counted](records/a-stuck-neighbours-alarms-were-never-counted.md)
 - [A trial took the place of a mirror of 0.5](records/trial-took-an-old-mirrors-place.md)
 - [A vehicle counted copies that were erased](records/vehicle-counts-erased-copies.md)
+- [A vehicle's entry could have no lead](records/a-vehicles-entry-had-no-lead.md)
 - [A vehicle's second holder slept through its turn](records/second-holder-sleeps-through-its-turn.md)
 - [A walk outran the news of a cross-cut](records/walk-outruns-a-crosscut.md)
 - [After `collect --free`, a retry was stamped again with no mark](records/a-retry-was-stamped-again-after-a-free.md)
