@@ -100,8 +100,11 @@ None was tuned on. They include the same day's changes to vehicles' turns and to
 | trunk of 140 | 11 | 100 | 100 | none |
 | the same at 20% loss | 11 | 67; 99.9 | 9; **39** | 804; **403** |
 | trunk of 80 on four channels | 11 | 83; 100 | 65; 100 | 70; none |
+| dead trunk of 190 | 11 | 100 | **88** | **116** |
+| trunk of 290 | 11 | 100 | **44** | **831** |
+| trunk of 230, with a blast that kills two members | 11 | **95** | **35** | **1,963** |
 | trunk of 230 | 11; before, 1 | 81; 100 | 16; **56** | 1,209; **385** |
-| the same with a liar in each neighbourhood, which still loses its lease | 11 | **91** | **19** | **758** |
+| the last, with a liar in each neighbourhood, which still loses its lease | 11 | **91** | **19** | **758** |
 
 A single figure is today's. On seed 1, a dead trunk of 190 with a blast that kills two members of the datum issues 99.3%, but only **25%** are clear in time.
 
