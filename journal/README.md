@@ -53,6 +53,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
+| [A budget for vehicles](air/a-budget-for-vehicles.md) | A fixed device now spends a bounded part of each round on vehicles' time. Behind a trunk road with 230 vehicles the far end has 176 to 203 µs, against 175 to 179 with none, and a vote takes half a second a hop in place of three. Only 71 to 83% of those vehicles are tight, where 95% was wanted. | Stands. |
 | [A successor among an accident's stamps](air/a-successor-among-stamps.md) | A successor's edge now demands the air in tunnels too, and orphans are not told the time of dead feeds. In a sealed part with aftershocks, 44 to 47% of the stamps are tight in their group, for 32 to 36%. A plain road gains nothing, and a tighter sweep was left out, as it slows a cold start. | Stands. |
 | [Alarms that flooded the air](air/alarms-that-flooded.md) | A late alarm no longer calls for another gateway while the air is slow and its way seems open. On a dense level with four channels, trials of that took unissued stamps from 791 and 1,293 of 1,660 to about 400, and alarms arrive sooner. | Stands. |
 | [Budgets for what is sent because something is late](air/budgets-for-late-traffic.md) | Each rule that sends because something is late has a budget, which took a crowded junction from 38% of stamps clear in time to 80% or more. | Stands. |

@@ -591,6 +591,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [S189: A blast's stamps wait longer than in 0.4](service/s189-blast-waits-longer.md)
 - [S205: Restarts in a split leave a slow margin](service/s205-split-with-no-quorum.md)
 - [S221: Lines that go round](service/s221-lines-go-round.md)
+- [S251: A busy road loses the time](service/s251-a-busy-road-loses-the-time.md)
 - [S292: A quiet room never sleeps](service/s292-quiet-room-never-sleeps.md)
 - [S293: Stranded sleepers drew twice their current](service/s293-stranded-sleepers.md)
 - [S404: A freed holder fills again](service/s404-freed-holder-fills-again.md)

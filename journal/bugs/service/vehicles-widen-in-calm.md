@@ -20,3 +20,9 @@ Found by the goals of a calm `working-district.toml`, with seed 88502.
 Twelve seeds looked like a regression, and twelve more mostly undid that. Still, 13 runs of 24 show it, against 6 in 0.5. Neither trial cured it, so neither was kept.
 
 **Test.** `tests/bugs/air/vehicles_stay_tight_in_calm.py`.
+
+## One cause, found later
+
+A trace showed a vehicle calling on four devices for 20 rounds and more, and none answering. It placed its turn after the sweep of its own sources, which were behind it. Ahead, past a junction, the sweep was then passing, and those devices were listening to each other.
+
+It now keeps ten slots from every fixed device that it hears, which `Sweep.AVehicleLeavesASlotNearThatOfADeviceThatItHasOnlyOverheard` tests. On seeds 1 to 6, one answer was wide. There the vehicle took over 20 rounds to hear three devices at all. Keeping it to one channel while it looks did not help: two seeds of eight then had 19 wide answers between them. So the bug stays open.
