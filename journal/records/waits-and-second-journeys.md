@@ -63,6 +63,7 @@ These builds also have the changes for vehicles and relays of their day. No seed
 | on four channels, with the panel's rules still on | 9901 | 6,803 | **6,917** |
 | `dense-level`, to 300 s for 480 * | 41031 to 41033 | 1,671, 2,156, 1,219 | **699, 1,027, 515** |
 | `small-dense`, to 230 s * | 9901 to 9903 | 1,139, 1,187, 1,102 | **730, 509, 324** |
+| `rockburst-district`, to 540 s | 9901 | 354, the mean of nine | **188** |
 | 25% loss, in all | 1 to 12 | 2,451 | 921 |
 | one channel at six a second: late; old stamps lost * | 1 to 40 | 3,191; 132 | 77; 0 |
 | at seven, its stated capacity: old stamps lost * | 9901 to 9906 | | 0, though two seeds had 591 and 335 late |
@@ -72,5 +73,6 @@ These builds also have the changes for vehicles and relays of their day. No seed
 
 - **First minutes.** In one `dense-level`, 176 of the first minute's 1,718 stamps got clear in it. The time had the air, and [giving records more costs the time](../air/the-first-minutes.md). Nine in ten of its late stamps are now from the first 100 s. Only a quicker first group can help those.
 - **A panel's gateway** took 4.9 kB a second of the 4.8 that were offered, at 17 calls a message. So a backlog there hardly drains.
+- **`rockburst-district`** had 44 late on seed 1 with only the first four changes, and 188 on one new seed with all. Those were not traced.
 - **A crowded junction** (R252) takes 4 to 27 s for one message over one hop, for a minute or two after the time has come.
 - **`aftershocks` at 20% loss** has a quarter to a half of its stamps late, and none of the trials above moved that by a tenth. On four channels it has two thirds, which was not traced.
