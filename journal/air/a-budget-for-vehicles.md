@@ -63,7 +63,9 @@ These were not tuned on, and include the record path's changes. Runs with four c
 | a liar in each neighbourhood, 230 | 11 | lost | **lost** | 15 |
 | `busy-road.toml` | 11 | | 86 over all | 89 |
 
-With 230, a quarter of calls are answered, and a vote takes 0.43 to 0.55 s a hop. No interval was wrong.
+With 230, a quarter of calls are answered, and a vote takes 0.43 to 0.55 s a hop. No interval was wrong. After the blast, the successor reached the far end in 30, 26 and 26 s.
+
+**What it costs.** Where a crowd does not stamp, its vehicles are a little wider. On `_vehicle_crowd.toml`, with three for each device, 92 to 96% are tight, for 98% with none of these changes. With its stamps 87 to 93% are, for 80%, and the time takes 2.5 frames a second for 4.8.
 
 ## What failed
 
@@ -93,7 +95,7 @@ A common window for vehicles' turns was only reckoned. With 57 in interference r
 ## What is left
 
 - **Vehicles in the thickest traffic.** A fifth of a link's life goes on meeting, and more while records' calls fill the cells. A vehicle with no link for a moment drops its bounds 56 s later, and must be invited again. On a road with five for each device and more stamps than its gateway takes, 38% are tight.
-- **After a successor,** a quarter of the vehicles have joined it in 25 s, and half in 45 s or more.
+- **After a successor,** a quarter of the vehicles have joined it in 25 s, and half in about 40 s or more.
 - **Calls.** With no vehicles 52% are answered, and with mute ones 43%. The rest is records.
 - **Liars.** On the seed that loses its lease, a turn has room for only four fixed echoes. Why was not traced.
 - Real daemons, and a mine that mixes 0.7 with this, were not run.
