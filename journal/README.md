@@ -53,6 +53,8 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 
 | decision | result | today |
 | --- | --- | --- |
+| [A budget for vehicles](air/a-budget-for-vehicles.md) | A fixed device now spends a bounded part of each round on vehicles' time. Behind a trunk road with 230 vehicles the far end has 176 to 203 µs, against 175 to 179 with none, and a vote takes half a second a hop in place of three. Only 71 to 83% of those vehicles are tight, where 95% was wanted. | Stands. |
+| [A relay's share, and a vehicle's chores](air/a-relays-share.md) | A relay calls several neighbours at once and takes shares by its backlog, which took late stamps from 829 to 150 in aftershocks and from about 350 to 5 on one channel. A vehicle's chores back off. | Stands. |
 | [A successor among an accident's stamps](air/a-successor-among-stamps.md) | A successor's edge now demands the air in tunnels too, and orphans are not told the time of dead feeds. In a sealed part with aftershocks, 44 to 47% of the stamps are tight in their group, for 32 to 36%. A plain road gains nothing, and a tighter sweep was left out, as it slows a cold start. | Stands. |
 | [Alarms that flooded the air](air/alarms-that-flooded.md) | A late alarm no longer calls for another gateway while the air is slow and its way seems open. On a dense level with four channels, trials of that took unissued stamps from 791 and 1,293 of 1,660 to about 400, and alarms arrive sooner. | Stands. |
 | [Budgets for what is sent because something is late](air/budgets-for-late-traffic.md) | Each rule that sends because something is late has a budget, which took a crowded junction from 38% of stamps clear in time to 80% or more. | Stands. |
@@ -60,6 +62,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Calls that meet, and rests that were forgiven](air/calls-that-meet.md) | Wide cells at gateways and longer rests on few channels took a dense level from 23 witnessed stamps a second to 35. | Stands. |
 | [Changing slots and groups among sleepers](air/moving-among-sleepers.md) | A device claims a slot before it moves its turn, and names a new group by a check: a cold start went from 2,569 µs to 222. | Stands. |
 | [Finishing bursts, and drawing lots](air/bursts-and-lots.md) | Finishing a burst doubles what a gateway takes, but doubles the wait for a stamp too. Lots harm crowded junctions and vehicles. Neither is in the product yet. | Stands. |
+| [Freight on a crowded road](air/freight-on-a-crowded-road.md) | In a jam each entry makes one short journey and all else waits. That took `busy-road.toml` from 1,300 late stamps to at most 27. A road with five vehicles for each device still cannot carry their stamps clear in time. | Stands. |
 | [How a beacon is authenticated](air/beacon-authentication.md) | A MAC for each neighbour replaces the signature, so a beacon fits one frame: 92 µs and 1.07 mA, against 163 and 1.51. | Stands. |
 | [How the radio sleeps](air/sleeping.md) | Short, frequent listening windows took the median device from 5.15 mA to 1.07. | Partly replaced: [each device's own cells](air/one-owner-of-the-air.md) took the place of shared windows. |
 | [Late stamps in a mine's first minutes](air/the-first-minutes.md) | No trial got a mine's first stamps clear in time without costing its time, so none was kept. | Stands. |
@@ -113,6 +116,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Trails across a power cut](records/trails-across-a-power-cut.md) | Trails are saved unsigned every 20 s, and the next start signs them. | Stands. |
 | [Trusting the issuer less](records/trusting-the-issuer-less.md) | A receipt states its holder's own bounds and the reading's age, which limits how far an issuer can move a stamp. | Stands. |
 | [Turns of alarms](records/turns-of-alarms.md) | Alarms that have waited go four batches at a time, and only silence counts against a gateway. The last of 75 arrives 9 s after a heal, where it took 124. | Stands. |
+| [Waits and second journeys](records/waits-and-second-journeys.md) | Late stamps of fixed devices were waiting, or travelling twice. Curing that ended the losses in a fall within the stated capacity, and took `aftershocks` to an eighth of its late stamps. A dense panel's fell only by half, as its first minute's air belongs to the time. | Stands. |
 | [What `clear` rests on](records/what-clear-rests-on.md) | A far holder proves its copy when a client asks, and silence gives null. | Partly replaced: a client is now told only [what is said after it asks](records/one-meaning-of-clear.md), and with no survey the reports go by [lists of neighbours](records/one-map-of-the-tunnels.md). |
 | [What a client does when a stamp gets no reply](records/client-retries.md) | The library resends only events that have a retry key, and reports the rest as in doubt. | Partly replaced: a resent event is [no longer refused](records/a-retry-key-names-an-event.md) after a restart. |
 | [What a record signs](records/record-format.md) | One COSE signature covers a whole batch with its evidence, and only the choice of stamp is unsigned. | Stands. |

@@ -63,6 +63,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 
 - [A Python follower was not told of a loss](library/python-follower-is-not-told-of-a-loss.md)
 - [A capture from after a pause was signed 20 s wrong](library/a-capture-outlived-a-pause.md)
+- [A capture from the first moment of a time lost it in a crash](library/first-time-is-not-recalled.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
@@ -302,12 +303,14 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A holder never sent on an entry that it had repaired](records/heir-forgets-a-repaired-entry.md)
 - [A holder whose disk had stalled erased the last copy](records/stalled-holder-erases-the-last-copy.md)
 - [A holder whose disk was dead was never asked again](records/stalled-holder-is-not-asked-again.md)
+- [A holder's new stamps waited for a vehicle's whole backlog](records/new-stamps-waited-for-a-vehicles-backlog.md)
 - [A log that was half restored was called clear](records/half-restored-log-is-called-clear.md)
 - [A lost end was mended into silence](records/lost-end-was-mended-into-silence.md)
 - [A mirror on its own host took records into a hidden archive](records/mirror-gave-to-its-hidden-archive.md)
 - [A mirror took back all that it had retired](records/mirror-took-back-what-was-retired.md)
 - [A moving vehicle made only 256 lost copies again, ever more seldom](records/vehicle-makes-lost-copies-slowly.md)
 - [A new device in an old mine marked its stamps as possible retries](records/a-new-device-marked-its-stamps-as-retries.md)
+- [A new stamp was starved by its own device's backlog](records/new-stamps-starved-behind-a-backlog.md)
 - [A parked vehicle forgot a holder that was only cut off](records/vehicle-forgot-a-holder-that-was-only-cut-off.md)
 - [A paused holder erased the last copy](records/paused-holder-erases-the-last-copy.md)
 - [A record and a receipt were served from a commit that was not saved](records/unsaved-commit-is-served.md)
@@ -332,6 +335,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A stuck neighbour's alarms were never counted](records/a-stuck-neighbours-alarms-were-never-counted.md)
 - [A trial took the place of a mirror of 0.5](records/trial-took-an-old-mirrors-place.md)
 - [A vehicle counted copies that were erased](records/vehicle-counts-erased-copies.md)
+- [A vehicle's entry could have no lead](records/a-vehicles-entry-had-no-lead.md)
 - [A vehicle's second holder slept through its turn](records/second-holder-sleeps-through-its-turn.md)
 - [A walk outran the news of a cross-cut](records/walk-outruns-a-crosscut.md)
 - [After `collect --free`, a retry was stamped again with no mark](records/a-retry-was-stamped-again-after-a-free.md)
@@ -490,6 +494,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [R781: A fall near a gateway at its limit takes old stamps](records/r781-fall-near-a-gateway-at-its-limit.md)
 - [R990: records are given up to an unmounted folder on its first use](records/r990-first-use-of-an-unmounted-folder.md)
 - [R1900: A first run gave records to a mount point that nothing listed](records/r1900-first-run-under-an-unlisted-mount-point.md)
+- [R2003: A fall near a busy gateway took old stamps](records/r2003-fall-near-a-busy-gateway.md)
 - [Readers guessed wrongly where a commit ended](records/half-of-a-commit.md)
 - [Readings took the room that was kept for alarms](records/readings-took-the-room-for-alarms.md)
 - [Records were given up to a disk that was not mounted](records/given-up-to-an-unmounted-disk.md)
@@ -591,6 +596,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [S189: A blast's stamps wait longer than in 0.4](service/s189-blast-waits-longer.md)
 - [S205: Restarts in a split leave a slow margin](service/s205-split-with-no-quorum.md)
 - [S221: Lines that go round](service/s221-lines-go-round.md)
+- [S251: A busy road loses the time](service/s251-a-busy-road-loses-the-time.md)
 - [S292: A quiet room never sleeps](service/s292-quiet-room-never-sleeps.md)
 - [S293: Stranded sleepers drew twice their current](service/s293-stranded-sleepers.md)
 - [S404: A freed holder fills again](service/s404-freed-holder-fills-again.md)

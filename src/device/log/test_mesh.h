@@ -8,6 +8,7 @@
 #include "common/base/error.h"
 #include "device/log/archive_tally.h"
 #include "device/log/log.h"
+#include "device/net/packet.h"
 #include "device/net/test_whole_air.h"
 #include "device/record/layout.h"
 #include "device/record/test_disk.h"
@@ -38,7 +39,7 @@ class LogMesh {
     }
     [[nodiscard]] Evidence evidence(Counter at) const override {
       const Nanos now = started + at.ns;
-      return {part(fix, now / (550 * kMillisecond) * 100 + device, 1, 800),
+      return {part(fix, now / (550 * kMillisecond) * 100 + device, 1, fix_bytes),
               part(certificate, now / (30 * kSecond) + (odd_certificate ? 1000 : 0), 0, 1550)};
     }
     /// Earlier evidence gives an answer that is wider by `ageing`.
@@ -73,6 +74,7 @@ class LogMesh {
     std::deque<std::pair<Nanos, DiskRequest>> requests;
     CopyLimits limits;
     Nanos ageing = kMicrosecond;
+    std::size_t fix_bytes = 800;
     bool full = false;  ///< It takes no row at all. At its `capacity`, it still changes those that it has.
     std::optional<std::size_t> capacity;  ///< In bytes of keys and values.
     bool unreadable = false;
@@ -111,14 +113,15 @@ class LogMesh {
 
   /// The device after the last is the roster's collector. They stand in a row, and hear `reach` each way.
   explicit LogMesh(DeviceId devices, std::uint64_t seed = 1, const std::set<DeviceId>& gateways = {},
-                   DeviceId reach = kMaxDevices, const std::set<DeviceId>& vehicles = {})
+                   DeviceId reach = kMaxDevices, const std::set<DeviceId>& vehicles = {},
+                   const MineRules& rules = {})
       : range(reach), random(seed), vehicles_(vehicles) {
     std::vector<RosterEntry> entries;
     for (DeviceId device = 0; device <= devices; ++device) entries.push_back({test_key(device).public_key});
     entries.back().collector = true;
     for (const DeviceId gateway : gateways) entries[gateway].gateway = true;
     for (const DeviceId vehicle : vehicles) entries[vehicle].vehicle = true;
-    roster = open_roster(build_roster(test_key(~0U), {}, entries));
+    roster = open_roster(build_roster(test_key(~0U), rules, entries));
     for (DeviceId device = 0; device < devices; ++device) nodes.emplace_back(*this, device);
     for (DeviceId device = 0; device < devices; ++device) start(device);
     run(5 * kSecond);
@@ -181,6 +184,20 @@ class LogMesh {
       }
     }
     install(authority().survey(*roster, links));
+  }
+
+  /// The packets for which `keep` is false do not reach the devices from `first` to `last`.
+  void filter(DeviceId first, DeviceId last, const std::function<bool(net::Packet&)>& keep) {
+    for (; first <= last; ++first) {
+      nodes[first].on_packet = [keep](Bytes& message) {
+        Writer out;
+        for (Reader in(message); !in.rest().empty();) {
+          if (net::Packet packet = net::read_packet(in); keep(packet)) net::write_packet(out, packet, false);
+        }
+        message = out.take();
+        return true;
+      };
+    }
   }
 
   /// Returns the ticket. The event's digest depends on the ticket, or else on the retry key.
