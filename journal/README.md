@@ -74,6 +74,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Sharing the air by estimated rivals](air/sharing-the-air.md) | A back-off by estimated rivals beat fixed turns, but left one channel worse than before. | Replaced by [counted rivals](air/counted-rivals.md). |
 | [Spreading a group among sleepers](air/spreading-a-group.md) | Seven cures took an heir's crossing of 40 sleeping hops from 45 s to 13.5, and holdover from 29% to none. | Partly replaced by [one owner of the air](air/one-owner-of-the-air.md) and [turning the sweep](time/turning-the-sweep.md). |
 | [Staying near the limit on a slow, lossy radio](air/slow-radios.md) | Beacons that enclose a neighbour's took a slow, lossy radio from 12 to 19 times its limit to about 4. | Stands. |
+| [The time on a busy road](air/the-time-on-a-busy-road.md) | Three small changes give the fixed devices of a crowded road their time back after the datum is lost. They act only where a device serves over eight vehicles. | Stands. |
 | [Traffic that feeds on its own lateness](air/traffic-that-feeds-on-lateness.md) | Three rules send more when something is late, and changing one at a time cured none. | Replaced by [the budgets](air/budgets-for-late-traffic.md). |
 | [Trains, and queued answers](air/trains.md) | Up to twelve pieces share one answer, which raised a tunnel from 7.6 witnessed stamps a second to 9.1. | Stands. |
 | [Two neighbours in one slot](air/two-in-one-slot.md) | A device that has too few neighbours to join the sweep beside it now tries another slot, after 64 rounds and then ever more seldom. Before, it could stay without the time for good. | Stands. |
@@ -224,7 +225,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [How the checker decides that intervals agree](lab/checker.md) | One exact pass in order of true time decides whether all intervals fit one time line. | Stands. |
 | [Joining a drawing's lines without losing any](lab/joining-lines.md) | Lines are joined only across gaps, never along themselves, and an assertion balances the metres read against those planned and left out. A plan's layout lists the true place of each device. | Stands. |
 | [Judging the air on mines that it was not tuned on](lab/working-mines.md) | `meshtime-lab mines` draws four shapes of mine, of which 0.4 served only half. | Stands. |
-| [Lanes of tests](lab/lanes-of-tests.md) | The tests run in three lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors. | Stands. |
+| [Lanes of tests](lab/lanes-of-tests.md) | The tests run in lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors. | Stands. |
 | [Linux hosts in the sweep](lab/linux-hosts-in-the-sweep.md) | `sweep --installed` draws the faults of Linux hosts, and leaves the fixed seeds as they are. | Stands. |
 | [Making the tests strict again](lab/strict-again.md) | Of twelve checks that had been eased for 0.7, five are restored, three are expected failures with a floor or cap, and four stand with a reason. A run of processes now fails on late stamps, and what was not checked is said to be so. | Stands. |
 | [Measuring 0.5](lab/figures-of-0.5.md) | Figures from mixed builds had flattered 0.5, so it was frozen and measured again on these seeds. | A measurement of its day. |
@@ -249,3 +250,4 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [What random mines found](lab/random-mines.md) | The first 300 random mines failed 18 times where fixed scenarios had passed, and each cause was traced. | Partly replaced: its rules for founding gave way to [a few](time/founding-by-few-rules.md). |
 | [What the fixes of 0.6 cost](lab/what-the-fixes-of-0.6-cost.md) | The fixes of 0.6 made the slowest stamps 11% slower in calm, and cost 1.5% of battery life. | A measurement of its day. |
 | [Where the simulator's time goes](lab/simulator-speed.md) | The simulator's profile is flat, and four fifths of it is the device's code, so tuning gained about a tenth. | Stands. |
+| [Where the target's time goes](lab/where-the-time-goes.md) | Devices mostly wait. Vehicles make 14% of the stamps, and over half of those that are not clear in a minute. | Stands. |

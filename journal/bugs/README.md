@@ -44,9 +44,12 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## The lab
 
 - [A limit on width, held by real daemons on a shared host, failed by chance](lab/width-limit-on-a-shared-host.md)
+- [A near miss of two lines passed in silence](lab/a-near-miss-of-two-lines-passed.md)
 - [A replaying liar crashed as it began](lab/a-replaying-liar-crashes.md)
 - [A storm dated a new era too late](lab/a-storm-dates-an-era-late.md)
 - [A storm took a clock's rate across a restart](lab/a-storm-takes-a-rate-across-a-restart.md)
+- [A title was still misread for its unit](lab/a-title-was-misread-for-its-unit.md)
+- [An unknown unit in a title was passed over](lab/an-unknown-unit-was-passed-over.md)
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
 - [Survey feet were planned as metres](lab/survey-feet-were-planned-as-metres.md)
 - [The planner misread ordinary drawings, and exited 0](lab/planner-misreads-drawings.md)
@@ -64,6 +67,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A Python follower was not told of a loss](library/python-follower-is-not-told-of-a-loss.md)
 - [A capture from after a pause was signed 20 s wrong](library/a-capture-outlived-a-pause.md)
 - [A capture from the first moment of a time lost it in a crash](library/first-time-is-not-recalled.md)
+- [A consumer that polled with a cursor of 0.7 missed `cleared`](library/an-old-cursor-missed-cleared.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
@@ -116,11 +120,14 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
 - [Python printed a range that missed UTC, and four smaller slips](library/five-slips-of-the-clients.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
+- [R2002: The MQTT bridge flooded its broker's queue](library/r2002-the-bridge-flooded-its-broker.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
 - [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
 - [The examples dated waiting input late](library/examples-dated-waiting-input-late.md)
+- [The gas monitor lost readings when it was stopped](library/the-gas-monitor-lost-readings-when-stopped.md)
+- [The miniSEED recorder held its last record for good, and lost it to a signal](library/miniseed-held-its-last-record.md)
 - [The stream doubted sound events, repeated one, and pinned retired files](library/small-faults-of-the-stream.md)
 - [Threads with alarms shut each other out](library/alarm-threads-shut-each-other-out.md)
 - [Three faults in placing a driver's timestamp](library/timestamps-of-steered-clocks.md)
@@ -128,6 +135,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`stamp`, `get`, the libraries and the bridge hid a possible retry](library/possible-retry-was-hidden.md)
 - [`wait` assured what clients could not read](library/assured-but-not-published.md)
 - [miniSEED records claimed a quality that they lacked, and spoilt input ended the recording](library/miniseed-claimed-what-it-lacked.md)
+- [miniSEED records kept their quality over a loss that no tie saw](library/miniseed-missed-a-loss.md)
 
 ## Operating a mine
 
@@ -631,6 +639,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)
 - [A pause that feeds show is missed, or leaves no time](time/news-of-a-pause-stops-short.md)
 - [A pause that three chips showed is forgotten](time/pause-that-chips-showed-is-forgotten.md)
+- [A ruling on unrated chips was not saved](time/a-ruling-on-unrated-chips-was-not-saved.md)
 - [A shutdown that kills the daemon hides a set chip](time/shutdown-that-kills.md)
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
@@ -714,6 +723,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## Verdicts
 
 - [A backup or a restored archive took no seals](verdicts/backup-lost-its-seals.md)
+- [A bundle dropped the doubt that damage casts](verdicts/a-bundle-dropped-the-doubt-of-damage.md)
 - [A bundle gave a retry as the event](verdicts/bundle-gives-a-retry-as-the-event.md)
 - [A bundle's maker could leave out an event's first try](verdicts/maker-leaves-out-a-first-try.md)
 - [A bundle's maker could rewrite a sealed caution](verdicts/a-bundles-maker-rewrote-a-caution.md)
@@ -891,6 +901,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V601: A bundle between a retired try and its retry fails](verdicts/v601-bundle-between-two-tries.md)
 - [V702: An index of 0.5 hid a retry's first try](verdicts/v702-old-index-of-tries.md)
 - [V1301: Retries were stamped again beside their holders](verdicts/v1301-retries-beside-their-holders.md)
+- [V2090: A seal that 0.7 made of a damaged archive is passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
+- [V2091 and V2092: `shots` misjudges where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
 - [`--around` a retry missed its event](verdicts/around-a-retry-misses-the-event.md)
 - [`--around` missed what followed a new era](verdicts/around-a-stamp-misses-the-next-era.md)
 - [`--within-m` and `--place` dropped sensors that were there](verdicts/nearby-sensor-is-left-out.md)
@@ -903,5 +915,6 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`revoke --all` passed over retired records in silence](verdicts/cover-passes-over-retired-records.md)
 - [`revoke` did not list what an earlier archive holds](verdicts/revoke-hid-an-earlier-archive.md)
 - [`shots` proved half a span](verdicts/shots-proved-half-a-span.md)
+- [`shots` proved half a span of a long batch](verdicts/shots-proved-half-of-a-long-batch.md)
 - [`timeline --json` never said what was missing](verdicts/json-timeline-hides-what-is-missing.md)
 - [`verify` and `compare` were silent about an archive's damage](verdicts/damage-hid-an-accusation.md)

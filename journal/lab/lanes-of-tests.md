@@ -1,6 +1,6 @@
 # Lanes of tests
 
-The tests run in three lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors.
+The tests run in lanes at once, by priority and with the longest first, and no test holds more than one scenario. What limits the lane of real daemons is the disk's write queue, and not the processors.
 
 ## The problem
 
@@ -36,3 +36,19 @@ So whatever fills the cores beside real daemons must be in the idle class, and m
 ## The result
 
 One whole run in a fresh clone took 15.5 minutes on 32 quiet cores, with most of the compiler's and the linter's caches warm. Its lanes took 480, 811 and 856 s, for 16, 780 and 369 tests. With cold caches it has about 12,000 processor seconds more to do, which is six minutes by arithmetic, and was not measured. `-L quick` took 3 minutes 40 s on two cores.
+
+## When the tests had grown: two lanes
+
+With 887 tests of real processes, each whole run failed another timed test: a stamp asked for in a pause was never issued, a width was 3% over, or sound devices were called silent. They looked like three bugs of the product. A probe that appended and synced a file twenty times a second showed one cause. In the first minutes a sync took 0.5 to 5 s, while a sleep of 10 ms was never 7 ms late. Up to 1,100 threads stood in `rq_qos_wait`, with nothing in flight.
+
+| guess or change | what was measured |
+| --- | --- |
+| the file system's journal is held by an idle task | wrong: that disk has no journal. 64 idle writers beside a build left a sync at 10 ms or less |
+| idle tasks wait in the throttle's queue | right, but not all of it. `store_test` and the firmware's `cmake` were there in most samples. Taking one idle `cmake` out of that class took a sync from 0.41 s to 0.08, and the disk from 4,700 writes a second to 8,400. With none of the run's own left, 18 tests still failed, beside other work |
+| the demand is simply too high | right. The timed tests, whose labs run up to 20 times as fast as true time, wrote half of 6,500 pages a second. All the failures began in those minutes, and the next 400 tests had none |
+| a loop device with a journal, to merge syncs | worse: 4,000 syncs a second against 8,000, and a p99 of 0.19 s against 0.10 |
+| other work in the idle class is harmless | wrong, if it has a session of its own. Linux shares the cores between sessions first, and heeds the class only inside one |
+
+So the timed tests now share a lane with the other real processes, go first, and take six places each. The rest start as those end, and no longer all at once. Simulations keep their files in memory, and no compiler runs in the idle class. No test's limit or timing changed.
+
+`restarts_in_turn` then failed once more, at 1.65 times its calm width where 1.5 is allowed. Its calm half-minute now fell on a quiet host, and its restarts on a filling one. Six copies that restarted nothing were widened by 0.97 to 1.43 times by the host alone. So the three cases that compare widths over minutes run after the other real processes, unchanged.
