@@ -4,7 +4,7 @@ Devices mostly wait. Vehicles make 14% of the stamps, and over half of those tha
 
 **The question for a second machine:** at full size, which devices and stamps are last, and what do they wait for, before and after each change to the roads? One simulated run of `rockburst.toml` takes four and a half processor hours, and the first machine was taken up by small mines and tests. One more of 32 cores was the least that answered it.
 
-Each column is one simulated run on seed 20901, which was not tuned on. *Before* is 0.8's fixes with no change to the air. *First step* is an early form of `experiments/pending/roads-and-copies.patch`: thirteen small changes, thinner turns for vehicles, and far copies first on a jammed road. Neither had a wrong interval, a lost record or an exposure that went unsaid.
+Each column is one simulated run on seed 20901, which was not tuned on. *Before* is 0.8's fixes with no change to the air. *First step* is an early form of the work on roads and copies: thirteen small changes, thinner turns for vehicles, and far copies first on a jammed road. Neither had a wrong interval, a lost record or an exposure that went unsaid.
 
 ## Against the limit
 
@@ -61,7 +61,7 @@ The first step halves what is late outside the accident. Seven in ten of the res
 
 ## After the second step
 
-The same seed ran at `6f37954b`, which is the pending patch but for its last few changes. It adds a budget for vehicles' news and greetings, one entry for a vehicle's blast, and exposed records ahead of clear ones at relays. It also mends the first step's thinning of lone vehicles at junctions. No interval was wrong, no record lost and no exposure unsaid.
+The same seed ran at `6f37954b`, which is that work but for its last few changes. It adds a budget for vehicles' news and greetings, one entry for a vehicle's blast, and exposed records ahead of clear ones at relays. It also mends the first step's thinning of lone vehicles at junctions. No interval was wrong, no record lost and no exposure unsaid.
 
 | | before | second step | required |
 | --- | --- | --- | --- |
