@@ -8,6 +8,8 @@
 namespace meshtime {
 namespace {
 
+using Rule = net::Heading::Rule;
+
 constexpr DeviceId kVehicle = 44;
 
 /// A surveyed tunnel, along which the vehicle drives to and fro, past a device every six seconds.
@@ -40,6 +42,30 @@ struct Road : LogMesh {
   }
   [[nodiscard]] bool is_reported(const StampResult& issued) const {
     return std::ranges::any_of(live_holders(issued), [&](DeviceId one) { return report(one).exposed > 0; });
+  }
+  /// The vehicle's own hops are not slow enough to show it.
+  void set_jam(bool is_on) {
+    for (Node& node : nodes) {
+      node.air.in_traffic = true;
+      node.air.delays.at(static_cast<std::size_t>(Priority::exposed)) =
+          is_on && node.device != kVehicle ? 10 * kSecond : 0;
+    }
+    nodes[kVehicle].air.delays.at(static_cast<std::size_t>(Priority::stamps)) = is_on ? kSecond / 5 : 0;
+    run(kSecond);
+    sent.clear();
+  }
+  /// The requests of that class that have set out.
+  [[nodiscard]] int journeys(Priority priority, Rule rule, std::optional<DeviceId> from = {}) const {
+    int count = 0;
+    for (const auto& [sender, parcel] : sent) {
+      if (sender != from.value_or(sender) || parcel.kind != MessageKind::record) continue;
+      for (Reader in(parcel.body); parcel.priority == priority && in.ok() && !in.rest().empty();) {
+        const net::Packet packet = net::read_packet(in);
+        count += packet.topic == net::Packet::Topic::request && packet.behind.empty() &&
+                 packet.heading.rule == rule;
+      }
+    }
+    return count;
   }
 };
 
@@ -306,6 +332,132 @@ TEST(HandOver, NobodyReportsALateStampInACalmHour) {
         ASSERT_LE(road.report(node.device).exposed_for, kClearWithin)
             << node.device << " in turn " << turn << " of " << gateways.size();
     }
+  }
+}
+
+TEST(HandOver, AnEntryHasALeadThoughTheOneThatWasFirstAskedDoesNotAnswer) {
+  Road road(1, {});
+  std::optional<DeviceId> deaf;
+  for (DeviceId device = 0; device < kVehicle; ++device) {
+    road.filter(device, device, [&deaf, device](const net::Packet& packet) {
+      if (packet.priority != Priority::stamps || packet.topic != net::Packet::Topic::request) return true;
+      const std::optional<Request> request = decode_request(packet.body);
+      if (!deaf && request->wants_receipt && !request->lead) deaf = device;
+      return deaf != device;
+    });
+  }
+  for (int turn = 0; turn < 12; ++turn, deaf.reset()) {
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    road.run(5 * kClearWithin / 12);
+    EXPECT_TRUE(deaf && road.is_clear(issued)) << turn;
+  }
+}
+
+/// The vehicle is parked, and both gateways lie further off than a fall.
+struct JammedRoad : Road {
+  JammedRoad() : Road(1, {kVehicle - 2, kVehicle - 1}) {
+    is_parked = true;
+    run(3 * kClearWithin);
+    set_jam(true);
+  }
+  static DeviceId lead_of(const StampResult& issued) {
+    return lead_among(std::array{issued.receipts.at(0).holder, issued.receipts.at(1).holder}, kVehicle);
+  }
+};
+
+TEST(HandOver, InAJamAnEntryMakesOneShortJourneyAndIsUploadedOnSpareAir) {
+  JammedRoad road;
+  std::vector<StampResult> issued;
+  for (int left = 10; left > 0; --left) {
+    issued.push_back(road.await(road.stamp(kVehicle)));
+    road.run(kClearWithin / 6);
+    EXPECT_TRUE(road.is_clear(issued.back()));
+    road.run(kClearWithin / 3);
+  }
+  EXPECT_EQ(road.journeys(Priority::exposed, Rule::away), 10);
+  EXPECT_EQ(road.journeys(Priority::exposed, Rule::inward), 0);
+  EXPECT_LE(road.journeys(Priority::health, Rule::inward), 1) << "which is its checkpoint";
+  EXPECT_EQ(road.journeys(Priority::health, Rule::along, kVehicle), 0);
+  EXPECT_EQ(road.archived(kVehicle - 1, issued), issued.size());
+  // Nobody has told it.
+  EXPECT_EQ(road.report(kVehicle).exposed, 10U);
+
+  road.set_jam(false);
+  road.run(4 * kClearWithin);
+  EXPECT_EQ(road.report(kVehicle).exposed, 0U);
+  const auto is_its_receipt = [](const auto& row) {
+    const std::optional<RowPlace> place = parse_place(bytes_of(row.first));
+    return place && place->log.device == kVehicle && place->kind == RowPlace::Kind::receipt;
+  };
+  EXPECT_EQ(std::ranges::count_if(road.nodes[kVehicle - 1].archive.rows, is_its_receipt), 20);
+}
+
+TEST(HandOver, InAJamALeadThatDiesIsReplacedAtOnceAndOneThatKeepsNothingInTheEnd) {
+  for (const bool dies : {true, false}) {
+    JammedRoad road;
+    const StampResult issued = road.await(road.stamp(kVehicle));
+    const DeviceId lead = JammedRoad::lead_of(issued);
+    dies ? road.stop(lead) : void(road.nodes[lead].disk = {});
+    const Nanos end = road.now + (dies ? 0 : kGoneAfter) + kClearWithin;
+    for (; !road.is_clear(issued) && road.now < end; road.run(5 * kSecond))
+      ASSERT_GT(road.report(kVehicle).exposed, 0U);
+    EXPECT_TRUE(road.is_clear(issued)) << dies;
+  }
+}
+
+TEST(HandOver, InAJamFarCopiesThatAreSwallowedDoNotKeepAnEntryFromTheArchives) {
+  JammedRoad road;
+  road.filter(0, kVehicle - 1, [](const net::Packet& packet) { return packet.heading.rule != Rule::away; });
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  road.run(2 * kClearWithin);
+  EXPECT_EQ(road.archived(kVehicle - 1, {issued}), 1U);
+}
+
+// Each of the vehicle's starts has a log of its own, as each of many vehicles would.
+TEST(HandOver, InTrafficTheBacklogOfManyLogsGoesUpTogether) {
+  JammedRoad road;
+  road.set_jam(false);
+  for (const DeviceId gateway : {kVehicle - 2, kVehicle - 1})
+    road.nodes[gateway].log->set_cable(false, road.nodes[gateway].now());
+  road.run(2 * kClearWithin);
+  std::vector<StampResult> issued;
+  for (int left = 20; left > 0; --left, road.start(kVehicle), road.run(15 * kSecond))
+    issued.push_back(road.await(road.stamp(kVehicle)));
+  road.stop(kVehicle);
+  road.set_jam(true);
+  for (const DeviceId gateway : {kVehicle - 2, kVehicle - 1})
+    road.nodes[gateway].log->set_cable(true, road.nodes[gateway].now());
+  while (road.archived(kVehicle - 1, issued) == 0 && road.now < 20 * kClearWithin) road.run(kSecond);
+  // Answers gather for a second at each relay.
+  road.run(kClearWithin / 2);
+  EXPECT_EQ(road.archived(kVehicle - 1, issued), issued.size());
+}
+
+TEST(HandOver, InTrafficAVehicleSeldomAsksAHolderWhatItHas) {
+  Road road(1, {});
+  road.set_jam(false);
+  int inventories = 0;
+  road.filter(0, kVehicle - 1, [&](const net::Packet& packet) {
+    inventories += packet.topic == net::Packet::Topic::request && decode_request(packet.body)->inventory;
+    return true;
+  });
+  for (int left = 10; left > 0; --left, road.run(kClearWithin / 4)) road.await(road.stamp(kVehicle));
+  EXPECT_EQ(road.journeys(Priority::stamps, Rule::along, kVehicle), 20);
+  EXPECT_LE(inventories, 8);
+}
+
+TEST(HandOver, InTrafficAVehiclesStampsOfOneBlastShareAnEntry) {
+  for (const bool in_traffic : {false, true}) {
+    Road road(1, {});
+    road.nodes[kVehicle].air.in_traffic = in_traffic;
+    std::vector<std::uint64_t> tickets;
+    for (int left = 5; left > 0; --left, road.run(kSecond * 2 / 5)) tickets.push_back(road.stamp(kVehicle));
+    road.run(kSecond / 2);
+    for (const std::uint64_t ticket : tickets) EXPECT_EQ(road.results.at(ticket).copies, 3);
+    EXPECT_EQ(road.report(kVehicle).entries, in_traffic ? 1U : 5U);
+    const Nanos raised = road.now;
+    road.alarm(kVehicle);
+    EXPECT_LT(road.now - raised, kSecond / 4);
   }
 }
 

@@ -118,6 +118,8 @@ class Ledger {
   /// stopped.
   [[nodiscard]] bool needs_inventory(const LogId& log) const;
 
+  /// Whether a vehicle gives the lead the other holder's receipt, which spares that one an upload.
+  [[nodiscard]] bool passes_receipts() const;
   /// Whether it is time to learn if others have got a vehicle's entries to the archives.
   [[nodiscard]] bool awaits_others(const LogId& log) const;
 
@@ -165,6 +167,8 @@ class Ledger {
   [[nodiscard]] Spread spread_by_assurances(const LogId& log, Freshness needed) const;
   /// A gateway names the holders that fall silent, so its round vouches for the rest.
   void renew_assurances(const net::Advert& advert);
+  /// How long others have to get a vehicle's entry out.
+  [[nodiscard]] Nanos chance_of_others(Nanos in_calm) const;
   [[nodiscard]] RangeSet deferred(const LogId& log, Duty duty) const;
   [[nodiscard]] bool is_heard_of(DeviceId device) const;
   /// Ends the duty to what the archives have of a vehicle's log.
