@@ -1,9 +1,9 @@
 # C2100: an outlet vanished
 
-**Open.** In one whole run of the tests, `mirror_skips_records_after_a_stall` could not pause the gateway's outlet, as no process had its number. The gateway had been paused less than a second before.
+**No bug of the product.** In two whole runs of the tests, `mirror_skips_records_after_a_stall` could not pause the gateway's outlet, as no process had its number.
 
-**What is known.** The gateway logs the end of its outlet just after it reaps it, and had logged nothing. It does not ignore SIGCHLD, and the kernel had noted no segmentation fault and no lack of memory. So either the gateway was paused between reaping and logging, or it was itself killed while paused, and its outlet followed it.
+**Cause.** The shell that had started the tests ended while the case had a process stopped. The kernel sends SIGHUP to a process group that is orphaned with a stopped member, and the outlet died of that. Both failures match that shell's end to within 2 s. Of 20 copies whose shell was ended, 18 failed the same way, with the signal logged.
 
-**Guesses that were not shown.** The outlet may die of a signal that leaves no trace as it reads a file in a commit. Or another test may have killed a process number that had been used again: two whole runs shared the host, which has only 32,768.
+**Wrong guesses.** We first blamed a signal in a read of the archive, and then a process number that another test had used again. We also gave the case an expected failure before the cause was known, under which it could skip its real check. That is undone, and the case is as it was.
 
-**Test.** That case now reports the gateway's exit status if the outlet is gone, which tells the two apart. Its marker excuses only that failure.
+**Cure.** Start a long run of the tests in a session of its own, as with `setsid`.

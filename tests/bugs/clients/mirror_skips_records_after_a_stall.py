@@ -26,10 +26,7 @@ def case(folder: Path) -> None:
     sensors = [Sensors(mine, [each], gap_s=2.5 + 0.6 * each) for each in (1, 2, 3, 4)]
     sensors.append(Sensors(mine, [0], batch=400, gap_s=7))
     for stalls in range(1, 21):
-        try:
-            stall(gateway, outlet, mine.archives[0], scratch)
-        except ProcessLookupError:
-            require(False, f"the outlet is gone in stall {stalls}. The gateway has ended by: {mine.running[0].poll()}")
+        stall(gateway, outlet, mine.archives[0], scratch)
         if "retired or lost" in archive.with_suffix(".out").read_text():
             break
     issued = {stamp for each in sensors for stamp in each.stop()}
