@@ -87,6 +87,32 @@ class Block:
         return self.first + len(self.samples)
 
 
+class Suspends:
+    """The timestamps' clock stands still while the host sleeps, so they hide the samples that are lost meanwhile."""
+
+    READ_WITHIN_NS = 200_000
+
+    def __init__(self) -> None:
+        self.looked_ns, self.slept_ns = -2**63, 0
+        self.windows: list[tuple[int, int]] = []  # Each holds one, on that clock.
+        self.look()
+
+    def look(self) -> None:
+        while True:
+            began_ns = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+            slept_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - time.clock_gettime_ns(time.CLOCK_MONOTONIC)
+            if (now_ns := time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)) - began_ns < self.READ_WITHIN_NS:
+                break
+        if slept_ns - self.slept_ns > 2 * self.READ_WITHIN_NS:
+            self.windows.append((self.looked_ns, now_ns))
+        self.looked_ns, self.slept_ns = began_ns, slept_ns
+
+    def may_part(self, earlier: Timestamp, later: Timestamp) -> bool:
+        self.look()
+        return any(earlier.taken_ns - earlier.error_ns <= until and since <= later.taken_ns + later.error_ns
+                   for since, until in self.windows)
+
+
 class Dater:
     """Makes records of blocks, and gives each its start and its timing quality."""
 
@@ -97,6 +123,7 @@ class Dater:
         self.waiting: list[Block] = []  # For a later timestamp.
         self.stretch: Stretch | None = None
         self.ask_at_s = 0.0
+        self.suspends = Suspends()
 
     def ask(self, question: Callable[[], T]) -> T:
         """A daemon that hangs gets only half of the time, so that the samples are still written."""
@@ -109,7 +136,9 @@ class Dater:
             raise
 
     def most_lost(self, earlier: Timestamp, later: Timestamp) -> int | None:
-        """How many samples may have been lost between them. None if they contradict the count."""
+        """How many samples may have been lost between them. None if they contradict the count, or cannot tell."""
+        if self.suspends.may_part(earlier, later):
+            return None
         passed, error = later.taken_ns - earlier.taken_ns, earlier.error_ns + later.error_ns + 2
         least, most = ((passed + sign * error) * self.rate_hz / 1e9 * (1 + sign * self.ppm / 1e6)
                        * (1 + sign * HOST_PPM / 1e6) for sign in (-1, 1))
