@@ -294,10 +294,10 @@ void meshtime_sample_clock_close(meshtime_sample_clock* clock);
 
 /* Says when a sample was taken, within the last two minutes. Each tie must be of a later sample than the
  * last. MESHTIME_REFUSED or MESHTIME_UNREACHABLE means that the device has no time for it: carry on, and the
- * other ties cover the gap. MESHTIME_BAD_INPUT is also for a tie that contradicts the rating. Samples after
- * the last good tie then have no answer until another fits, and those between the two only if the next tie
- * refutes the refused one. If the count has gone back, no sample has one. If samples were lost, or the count
- * began again, open a new clock. */
+ * other ties cover the gap. MESHTIME_BAD_INPUT is also for a tie that contradicts the rating, time or none.
+ * Samples after the last good tie then have no answer until another fits, and those between the two only if
+ * the next tie refutes the refused one. If the count has gone back, no sample has one. If samples were lost,
+ * or the count began again, open a new clock. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_tie(meshtime_sample_clock* clock, int64_t sample,
                                                  const meshtime_span* taken, int64_t timeout_ns);
 

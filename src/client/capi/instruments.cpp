@@ -35,6 +35,26 @@ meshtime_sample_clock& checked(meshtime_sample_clock* clock) {
   return *clock;
 }
 
+/// Throws if there is none, and then the clock still holds the tie against its count.
+Answer time_of_tie(meshtime_sample_clock& clock, int64_t sample, const Span& span,
+                   meshtime::Nanos timeout) try {
+  const Answer answer = clock.client.answer_over(span, timeout);
+  if (answer.reason == meshtime::Reason::before_history && !answer.interval) {
+    throw std::runtime_error(
+        "this device knows nothing of that span: it is another device's, is over two minutes old, or fell "
+        "while the daemon was down");
+  }
+  if (!answer.interval && !answer.group_interval && !answer.true_interval)
+    throw std::runtime_error("the device had no time then: " + std::string(describe(answer.reason)));
+  return answer;
+} catch (const BadInput&) {
+  throw;
+} catch (const std::runtime_error&) {
+  const std::lock_guard lock(clock.mutex);
+  clock.clock.check(sample, span);
+  throw;
+}
+
 }  // namespace
 
 meshtime_result meshtime_span_of(meshtime_client* client, int clock, int64_t timestamp_ns, int64_t error_ns,
@@ -67,14 +87,7 @@ void meshtime_sample_clock_close(meshtime_sample_clock* clock) { delete clock; }
 meshtime_result meshtime_tie(meshtime_sample_clock* clock, int64_t sample, const meshtime_span* taken,
                              int64_t timeout_ns) try {
   const Span span = checked(*taken);
-  const Answer answer = checked(clock).client.answer_over(span, checked_timeout(timeout_ns));
-  if (answer.reason == meshtime::Reason::before_history && !answer.interval) {
-    throw std::runtime_error(
-        "this device knows nothing of that span: it is another device's, is over two minutes old, or fell "
-        "while the daemon was down");
-  }
-  if (!answer.interval && !answer.group_interval && !answer.true_interval)
-    throw std::runtime_error("the device had no time then: " + std::string(describe(answer.reason)));
+  const Answer answer = time_of_tie(checked(clock), sample, span, checked_timeout(timeout_ns));
   const std::lock_guard lock(clock->mutex);
   clock->clock.tie(sample, span, answer);
   return MESHTIME_OK;

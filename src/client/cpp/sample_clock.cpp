@@ -86,10 +86,19 @@ bool SampleClock::fit(Tie tie, const Tie& other) const {
 void SampleClock::refuse_unless_it_follows(const Tie& tie) {
   const Tie& last = ties_.back();
   const bool is_later = tie.sample > last.sample;
-  const bool fits = fit(tie, last);
+  const auto has_time = [](const Answer& answer) {
+    return answer.interval || answer.group_interval || answer.true_interval;
+  };
+  // A count that has gone back needs evidence that it is still the same count.
+  const auto agrees = [&](const Tie& other) {
+    return fit(tie, other) && (tie.sample > other.sample || tie.span.boot == other.span.boot ||
+                               (has_time(tie.answer) && has_time(other.answer)));
+  };
+  const bool fits = agrees(last) && (!untimed_ || agrees(*untimed_));
   if (!fits) {
+    const bool went_back = !is_later || (untimed_ && tie.sample <= untimed_->sample);
     doubt_ = {.only = doubt_ ? std::nullopt : std::optional(tie),
-              .is_recount = !is_later || (doubt_ && doubt_->is_recount)};
+              .is_recount = went_back || (doubt_ && doubt_->is_recount)};
   }
   if (!is_later)
     throw BadInput("ties must come in order, and the last was at sample " + std::to_string(last.sample));
@@ -99,6 +108,14 @@ void SampleClock::refuse_unless_it_follows(const Tie& tie) {
                    std::to_string(last.sample) +
                    ": samples were lost, or the rate or a timestamp is further out than stated");
   }
+}
+
+void SampleClock::check(std::int64_t sample, const Span& span) {
+  check_number(sample);
+  if (ties_.empty()) return;
+  const Tie tie{sample, span, {}};
+  refuse_unless_it_follows(tie);
+  untimed_ = tie;
 }
 
 void SampleClock::tie(std::int64_t sample, const Span& span, const Answer& answer) {
@@ -118,6 +135,7 @@ void SampleClock::tie(std::int64_t sample, const Span& span, const Answer& answe
       guides_.clear();
     }
     doubt_.reset();
+    untimed_.reset();
   }
   make_room(ties_);
   ties_.push_back(tie);

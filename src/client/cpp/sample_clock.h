@@ -22,6 +22,9 @@ class SampleClock {
   /// After one that does not fit, samples past the last tie have no answer until another does. Those between
   /// the two never have one, unless the next tie shows that the refused one alone was wrong.
   void tie(std::int64_t sample, const Span& span, const Answer& answer);
+  /// For a tie that got no time. Its number and its span can still show a loss or a reset, and it then throws
+  /// as `tie` does. It ends no doubt, and may be tried again.
+  void check(std::int64_t sample, const Span& span);
   /// These throw std::runtime_error if nothing is known of it. The answer has no counter.
   [[nodiscard]] Answer answer(std::int64_t sample) const;
   [[nodiscard]] Span span(std::int64_t sample) const;
@@ -60,6 +63,7 @@ class SampleClock {
   double period_ns_;
   double tolerance_;
   std::vector<Tie> ties_;
+  std::optional<Tie> untimed_;  ///< The last since those that had no time, and fitted.
   std::vector<Guide> guides_;
   EraId era_;  ///< Of the guides.
   std::optional<Doubt> doubt_;

@@ -58,6 +58,34 @@ std::vector<Point> draw_history(std::mt19937_64& random, double rate_hz, double 
   return points;
 }
 
+SampleClock tied_at_sample_1000() {
+  SampleClock clock(1000, 50);
+  clock.tie(1'000, span_at(kSecond), answer_at(kSecond, kSecond, 1'000, 1'000));
+  return clock;
+}
+
+TEST(SampleClock, TiesWithNoTimeShowALossThatTheLastGoodOneIsTooFarToShow) {
+  SampleClock clock = tied_at_sample_1000();
+  for (int tries = 0; tries < 2; ++tries) clock.check(100'000, span_at(100 * kSecond));
+  EXPECT_TRUE(clock.answer(100'000).interval);
+  EXPECT_THROW(clock.check(100'990, span_at(101 * kSecond)), BadInput);
+  EXPECT_THROW((void)clock.answer(100'990), std::runtime_error);
+  clock.check(199'990, span_at(200 * kSecond));
+  EXPECT_THROW((void)clock.answer(199'990), std::runtime_error) << "it fits again, but is no evidence";
+  EXPECT_TRUE(clock.answer(900).interval);
+}
+
+TEST(SampleClock, TiesWithNoTimeShowAResetEvenInAnotherStart) {
+  for (const BootId boot : {1U, 2U}) {
+    for (const std::int64_t sample : {100, 5'000}) {
+      SampleClock clock = tied_at_sample_1000();
+      clock.check(50'000, span_at(50 * kSecond));
+      EXPECT_THROW(clock.check(sample, span_at(60 * kSecond, 0, boot)), BadInput);
+      EXPECT_THROW((void)clock.answer(100), std::runtime_error);
+    }
+  }
+}
+
 TEST(SampleClock, EverySampleIsInsideItsBounds) {
   for (unsigned seed = 1; seed <= 300; ++seed) {
     std::mt19937_64 random(seed);
