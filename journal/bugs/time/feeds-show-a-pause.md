@@ -18,10 +18,14 @@ Still open, as V433 and V434: between waking and the first frame, pulse or readi
 
 ## Cost
 
-Two feeds that leap ahead together, which is beyond the assumptions, now move the mine at once, as a restart would. It cannot come back but by slewing.
+Two feeds that leap ahead together, which is beyond the assumptions, now move the mine at once, as a restart would. It cannot come back but by slewing. That is T2103.
+
+[Allowing for such a leap](../../../experiments/time/allow-for-a-leap-of-the-feeds.patch), as for one of the chips, was tried. Bounds then hold both times, but only until the same feeds settle the pause, so the time line leaps all the same. And an interval missed true time after a real pause, which fails `Restart.FeedsThatShowAPause*`. To keep both, no feed could ever settle a pause, and one of 10 s would leave an anchored mine wide for hours. Letting chips that did not leap deny the pause is untried: a guest's chip may stand still with it.
+
+V434 cannot be answered with "unknown" either. A mine that is paused whole, with no feed or chip, reads exactly as one that is not, at every instant. So it would have to decline every gap in every such mine.
 
 ## Test
 
 `Restart.FeedsThatShowAPause*`, `time/feeds_show_a_pause_of_all_guests.py`
 
-Open: `suspects/paused_guest_signs_wrong_times.py` (V433) and `suspects/paused_hypervisor_gives_a_false_gap.py` (V434).
+Open: `suspects/paused_guest_signs_wrong_times.py` (V433), `suspects/paused_hypervisor_gives_a_false_gap.py` (V434) and `Restart.DISABLED_TwoFeedsThatLeapTogether*` (T2103).

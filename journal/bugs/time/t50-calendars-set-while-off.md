@@ -28,6 +28,7 @@ That replaced two special cases. A device that reboots while the datum changes t
 
 The time line is still shifted by the error, so a gap across the blackout is measured wrongly. That is outside the assumptions, which allow one wrong calendar in a neighbourhood, and nothing can know it.
 Take a blackout of 100 s in which every chip is set 60 s forward, and one of 160 s. Every disk, chip and frame is the same afterwards, so an answer that is tight in the second is wrong in the first.
+Chips that all stand still are the same, with the other sign. To say "unknown" is to let no chip time a blackout, which is the default. `--calendar battery` is the operator's word that they may, and a gap that rests on it is marked.
 
 | idea | why not |
 | --- | --- |
@@ -37,4 +38,4 @@ Take a blackout of 100 s in which every chip is set 60 s forward, and one of 160
 ## Test
 
 `Restart.CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack`, `Restart.ADaemonThatStartsAgainWhileItWaitsForItsCeilingGoesOnWaiting`, `Restart.ADeviceThatStartsLateInAShiftedMineTurnsNoTimeBack`,
-`Restart.ADeviceThatRebootsInItsOwnGroupDoesNotWaitForItsCeiling`, `CalendarTest.WhatAnEarlierReleaseSavedDoesNotCountIfItStoppedInTheFuture`; open: `Restart.DISABLED_CalendarsThatAreAllSetInABlackoutShiftNoInterval`
+`Restart.ADeviceThatRebootsInItsOwnGroupDoesNotWaitForItsCeiling`, `CalendarTest.WhatAnEarlierReleaseSavedDoesNotCountIfItStoppedInTheFuture`; open: `Restart.DISABLED_CalendarsThatAllStandStillInABlackoutShiftNoInterval` (T2102)

@@ -44,6 +44,16 @@ MeshTime ceiling_of_version_1(const Recall& recall, const Ratings& ratings, Coun
              : last;
 }
 
+// With the lead that its clock was allowed. A calendar may have been set, and a counter's word is void after
+// a fault or a pause.
+std::optional<MeshTime> reached_by_counter(const Saved& saved, const Ratings& ratings, Counter now) {
+  const auto& recall = saved.recall;
+  if (!recall || !recall->at || *recall->at > now || !saved.by_counter || saved.rebooted_since ||
+      saved.recall_in_doubt || saved.leap)
+    return std::nullopt;
+  return Mark{*recall->at, recall->bounds}.cone(now, ratings).latest + saved.lead_s * kSecond;
+}
+
 }  // namespace
 
 DurableState::DurableState(const MineRules& rules, EraId era, CalendarTime calendar_zero,
@@ -172,11 +182,13 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     dirty_ = true;
   }
   if (saved.era != era.id()) {
+    const bool is_next = of_last_era && saved.era.number + 1 == era.number;
     // It may come back from a rival era, or have been in this one before, so that counts as a lost disk.
     saved = {.era = era.id(),
              .history = saved.era.number == era.number && (saved.history || saved.undertaking),
              .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved),
-             .ceiling_is_rough = saved.recall ? !saved.recall_is_brisk : saved.ceiling_is_rough};
+             .ceiling_is_rough = saved.recall ? !saved.recall_is_brisk : saved.ceiling_is_rough,
+             .last_era_reached = is_next ? reached_by_counter(saved, rules_.ratings, now) : std::nullopt};
     dirty_ = dirty_ || saved.ceiling;
   }
   // A start that cannot place the instants leaves them on the disk, for one whose calendar can be read.

@@ -148,7 +148,9 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
                     others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
   // With only one earlier era, two that saw its time carry on outvote a warning.
   const bool refuted = era.number == 1 && neighbours_carry_on(situation, Word::of_this_group);
-  return std::max({on_disk(situation, saved), std::optional(at_start + kFurthestBehind),
+  MeshTime furthest = at_start + kFurthestBehind;
+  if (saved.last_era_reached && !others) furthest = std::min(furthest, *saved.last_era_reached + kMostAhead);
+  return std::max({on_disk(situation, saved), std::optional(furthest),
                    refuted ? std::nullopt : warned_of(situation).at_start});
 }
 

@@ -134,6 +134,55 @@ TEST(Restart, CalendarsThatAreAllSetBackInABlackoutTurnNoTimeBack) {
   }
 }
 
+// The devices read the same after both blackouts, as their calendars stand still for a minute of the longer.
+TEST(Restart, DISABLED_CalendarsThatAllStandStillInABlackoutShiftNoInterval) {
+  for (const Nanos stood_still : {Nanos{0}, 60 * kSecond}) {
+    TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
+    room.run(100 * kSecond);
+    const Interval<MeshTime> before = room.answer(5).interval.value();
+    const Nanos began = room.now;
+    for (TestRoom::Node& node : room.nodes) node.paused = true;
+    room.run(40 * kSecond + stood_still);
+    for (TestRoom::Node& node : room.nodes) node.paused = false;
+    start_all(room, -stood_still);
+    ASSERT_TRUE(first_time(room, 200 * kSecond));
+    const Nanos passed = room.now - began;
+    EXPECT_GE(room.answer(5).interval.value().latest - before.earliest, passed - drift(passed, kTimelinePpb))
+        << "a gap is short by " << stood_still / kSecond << " s";
+  }
+}
+
+TEST(Restart, ADaemonThatMissedAnEraWaitsOnlyForWhatTheLastCanHaveReached) {
+  for (const Nanos behind : {Nanos{0}, 25 * kSecond}) {
+    for (const bool rebooted : {false, true}) {
+      TestRoom room(6, 2, 3);
+      for (TestRoom::Node& node : room.nodes) node.counter_base.name = 1;
+      set_feeds(room, behind);
+      for (DeviceId device = 0; device < 6; ++device) room.start(device, behind);
+      room.run(100 * kSecond);
+      const Bytes backup = room.nodes[5].disk;
+      room.run(60 * kSecond);
+      ASSERT_TRUE(room.answer(5).time);
+      room.nodes[5].paused = true;
+      set_feeds(room, 0);
+      sign_an_era(room);
+      for (DeviceId device = 0; device < 5; ++device) room.change_era(device);
+      room.run(100 * kSecond);
+      ASSERT_TRUE(room.answer(4).time);
+
+      // For all that its disk shows, it has given the last era's time until now.
+      const MeshTime reached{TestRoom::kEpoch + room.now + behind + kUsualLeadSeconds * kSecond};
+      room.nodes[5].disk = backup;
+      room.nodes[5].paused = false;
+      room.nodes[5].counter_base.name += rebooted ? 1 : 0;
+      room.start(5, 0);
+      const Nanos began = room.now;
+      EXPECT_GT(first_time(room, 60 * kSecond), reached) << behind << " " << rebooted;
+      EXPECT_LT(room.now - began, rebooted ? 40 * kSecond : behind + 15 * kSecond) << behind;
+    }
+  }
+}
+
 TEST(Restart, ADaemonThatStartsAgainWhileItWaitsForItsCeilingGoesOnWaiting) {
   for (const Nanos behind : {45 * kSecond, 140 * kSecond}) {
     TestRoom room(6, 2, 3);
@@ -495,6 +544,20 @@ TEST(Restart, FeedsThatShowAPauseOfAllStopTheAnswersAndBringTheTimeBack) {
           << second;
     }
     EXPECT_EQ(room.answer(5).anchored, both);
+  }
+}
+
+// The devices read just what they do in the last test, but nothing was paused.
+TEST(Restart, DISABLED_TwoFeedsThatLeapTogetherMoveNoInterval) {
+  TestRoom room(6, 2, 1);
+  room.run(100 * kSecond);
+  set_feeds(room, 10 * kSecond);
+  for (Nanos passed = 0; passed < 150 * kSecond; passed += kSecond, room.run(kSecond)) {
+    const auto interval = room.answer(5).interval;
+    ASSERT_TRUE(
+        !interval ||
+        interval->widened(kMillisecond + drift(passed, kTimelinePpb)).contains({TestRoom::kEpoch + room.now}))
+        << "the time line has leapt with the feeds";
   }
 }
 

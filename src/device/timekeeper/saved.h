@@ -34,6 +34,9 @@ struct Saved {
   bool outdated = false;          ///< Written by an earlier release.
   bool of_version_1 = false;      ///< Written for a roster that could not rate its calendars.
   bool ceiling_is_older = false;  ///< It may be from before the last era.
+  /// The last era's time was no later at this start, however old the disk. Only a counter that ran on shows
+  /// it.
+  std::optional<MeshTime> last_era_reached;
   /// How far the reading of the calendar that they were saved against lagged then.
   std::optional<Nanos> calendar_lag;
   Nanos chips_differ = 0;  ///< How far the host's chips may put them from where that calendar has.
