@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::int64_t kSlewLimitPpb = 500 * kPpm;
 constexpr std::int64_t kToCatchUpPpb = 40 * kPpm;
-constexpr Nanos kTurnDelay = 20 * kMillisecond;
+constexpr double kWorthATurnPpb = 50;
 constexpr double kGainPerPpb = 0x1p32 * 1e-9;
 
 }  // namespace
@@ -29,14 +29,26 @@ void MeshClock::set(Counter now, MeshTime time, double ppb) {
   segments_.push_back({now, {time.ns, gain_for(ppb)}});
 }
 
-void MeshClock::steer(Counter now, Counter meet_at, MeshTime target) {
+void MeshClock::turn_to(std::int64_t gain, Counter now) {
+  const Segment last = segments_.back();
+  if (last.start > now) return;
+  const Counter turn = now + kTurnDelay;
+  segments_.push_back({turn, {last.ray.at(turn - last.start), gain}});
+  while (now - segments_[1].start > kHistory) segments_.pop_front();
+}
+
+void MeshClock::steer(Counter now, Counter meet_at, MeshTime target, RateRange safe) {
   const Segment last = segments_.back();
   const Counter turn = now + kTurnDelay;
-  if (last.start > now || meet_at <= turn) return;
-  const Nanos time = last.ray.at(turn - last.start);
+  if (meet_at <= turn) return;
   const auto span = static_cast<double>(meet_at - turn);
-  segments_.push_back({turn, {time, gain_for((static_cast<double>(target.ns - time) - span) * 1e9 / span)}});
-  while (now - segments_[1].start > kHistory) segments_.pop_front();
+  const double ppb = (static_cast<double>(target.ns - last.ray.at(turn - last.start)) - span) * 1e9 / span;
+  turn_to(gain_for(std::clamp(ppb, safe.least_ppb, safe.most_ppb)), now);
+}
+
+void MeshClock::keep_to(RateRange safe, Counter now) {
+  const std::int64_t gain = gain_for(std::clamp(rate_ppb(), safe.least_ppb, safe.most_ppb));
+  if (std::abs(static_cast<double>(gain) / kGainPerPpb - rate_ppb()) > kWorthATurnPpb) turn_to(gain, now);
 }
 
 Counter MeshClock::defer_turn(Counter published, Counter now) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <optional>
 
 #include "common/base/outlook.h"
@@ -17,6 +18,16 @@ struct Headroom {
   std::int64_t below_ppb = 0;
 };
 
+/// A turn comes this long after it is decided, so that readers of the last outlook never see a rate that is
+/// no longer in force.
+inline constexpr Nanos kTurnDelay = 20 * kMillisecond;
+
+/// Rates against the counter.
+struct RateRange {
+  double least_ppb = -std::numeric_limits<double>::infinity();
+  double most_ppb = std::numeric_limits<double>::infinity();
+};
+
 class MeshClock {
  public:
   explicit MeshClock(const Ratings& ratings);
@@ -25,9 +36,11 @@ class MeshClock {
   void set(Counter now, MeshTime time, double ppb);
   /// For later turns. A counter that is not at the end of its rating leaves that much more to slew by.
   void allow(Headroom headroom) { headroom_ = headroom; }
-  /// Turns the clock towards `target`, as fast as the slew limit lets it. The turn comes a little after
-  /// `now`, so that readers of the last outlook never see a rate that is no longer in force.
-  void steer(Counter now, Counter meet_at, MeshTime target);
+  /// Turns the clock towards `target`, as fast as the slew limit and `safe` let it. Neither this nor
+  /// `keep_to` does anything while a turn is yet to come.
+  void steer(Counter now, Counter meet_at, MeshTime target, RateRange safe = {});
+  /// Turns it only if its rate is not safe.
+  void keep_to(RateRange safe, Counter now);
   /// For a driver that publishes outlooks. A turn that is later than `published`, and too near `now` to be
   /// published first, is put off. Returns the last turn.
   Counter defer_turn(Counter published, Counter now);
@@ -47,6 +60,7 @@ class MeshClock {
     Ray ray;
   };
   [[nodiscard]] std::int64_t gain_for(double ppb) const;
+  void turn_to(std::int64_t gain, Counter now);
 
   std::int64_t limit_ppb_;
   std::int64_t needed_ppb_;  ///< To keep up with any mean of sound oscillators.

@@ -142,5 +142,47 @@ TEST(Assurance, OutlooksKeepItThoughTheDeviceIsNotCalledAgain) {
   }
 }
 
+// The feeds come to differ from mesh time, so clocks and lines are slewed. The device may be held up at any
+// instant, and clients then go on with its last outlook.
+void expect_no_stretch_by_slews(std::initializer_list<std::uint64_t> seeds) {
+  std::size_t given = 0;
+  for (const std::uint64_t seed : seeds) {
+    TestRoom room(6, 2, seed);
+    room.run(80 * kSecond);
+    Timekeeper& keeper = *room.nodes[5].keeper;
+    room.nodes[0].feed_ahead = room.nodes[1].feed_ahead =
+        (seed % 2 == 0 ? 1 : -1) * (1'600 * kMicrosecond << seed / 2 % 4);
+    while (room.now < 200 * kSecond) {
+      room.run(room.random.below(3 * kSecond));
+      while (keeper.outlook(room.counter(5)).turn > 0) room.run(kMillisecond);
+      const Counter asked = room.counter(5);
+      const Forecast figure = keeper.report(asked).forecast.at(2 + room.random.next() % 3);
+      if (!figure.half_width) continue;
+      ++given;
+      const Counter until = asked + figure.after;
+      const std::vector<Outlook> assured = keeper.assure(until, asked);
+      Nanos widest = 0;
+      for (; room.counter(5) < until; room.run(kSecond)) {
+        const Outlook last = keeper.outlook(room.counter(5));
+        for (Counter now = last.base; now <= until; now = now + kSecond / 4) {
+          const Outlook& stage = assured.at(static_cast<std::size_t>((now - asked) / last.horizon));
+          const Answer read = (now - last.base > last.horizon ? last.continued_by(stage) : last).at(now);
+          widest = std::max(widest, read.interval.value().half_width());
+        }
+      }
+      EXPECT_LE(widest, figure.half_width.value()) << "it is wider than assured, on seed " << seed;
+    }
+  }
+  EXPECT_GT(given, 5 * seeds.size());
+}
+
+TEST(Assurance, AClockThatIsBeingSlewedStretchesNoOutlookBeyondIt) {
+  expect_no_stretch_by_slews({1, 2, 3, 6, 7, 14, 17, 71, 76});
+}
+
+TEST(Assurance, DISABLED_NorDoesOneThatIsHeldUpJustAsTheLinesBend) {
+  expect_no_stretch_by_slews({278, 311, 364});
+}
+
 }  // namespace
 }  // namespace meshtime

@@ -67,7 +67,7 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
     // A guess outside what is proven would only stretch the interval.
     if (const auto ahead = mine_wide(*situation.grounds, meet_at, rules_.ratings))
       aim = std::clamp(aim, ahead->interval.earliest, ahead->interval.latest);
-    clock_.steer(now, meet_at, forecasts.confine(aim, meet_at));
+    clock_.steer(now, meet_at, forecasts.confine(aim, meet_at), forecasts.safe_rates(clock_, now));
     if (mine) floor_.review(*time - mine->time_line.earliest, caps, now);
   } else if (!clock_.is_set() && mine &&
              known_well_enough(situation, *mine, first.waited, now - bounded_since_.value_or(now))) {

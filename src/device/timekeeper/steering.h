@@ -31,6 +31,10 @@ class Steering {
   /// Coming from another course, it enters the ensemble as a newcomer, and leaves the mean where it is.
   void on_new_course() { ensemble_.enrol_afresh(); }
   void on_clock_fault();
+  /// Something new has been assured, and the device may be held up before its next round.
+  void keep_to(const Forecasts& forecasts, Counter now) {
+    if (clock_.is_set()) clock_.keep_to(forecasts.safe_rates(clock_, now), now);
+  }
   Counter defer_turn(Counter published, Counter now) { return clock_.defer_turn(published, now); }
 
   [[nodiscard]] const MeshClock& clock() const { return clock_; }

@@ -579,5 +579,32 @@ TEST(Timekeeper, AWrongFeedOfTwoStaysFlaggedUntilItIsMended) {
   }
 }
 
+TEST(Timekeeper, APastReadingKeepsItsAnswerThroughAStorm) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    TestRoom room(7, seed % 2 == 0 ? 2 : 0, seed);
+    room.jitter = 200 * kMicrosecond;
+    room.run(80 * kSecond);
+    const Timekeeper& keeper = *room.nodes[6].keeper;
+    std::deque<Answer> given;
+    for (int step = 0; step < 400; ++step, room.run(room.random.below(kSecond))) {
+      const auto other = static_cast<DeviceId>(room.random.below(6));
+      const auto fault = room.random.below(60);
+      if (fault == 0) room.start(other, 0);
+      if (fault == 1) room.nodes[room.random.next() % 7].cut_off = true;
+      if (fault == 2) room.feeds = !room.feeds;
+      if (fault >= 3 && fault < 6)
+        std::ranges::for_each(room.nodes, [](auto& node) { node.cut_off = false; });
+      if (fault >= 55) (void)keeper.report(room.counter(6));
+      given.push_back(room.answer(6));
+      while (room.counter(6) - given.front().counter > 110 * kSecond) given.pop_front();
+      const Answer& first = given[room.random.next() % given.size()];
+      const Answer again = keeper.answer(first.counter);
+      if (!first.interval || !again.interval) continue;
+      ASSERT_EQ(again.interval->width(), first.interval->width())
+          << seed << " " << step << " " << room.counter(6) - first.counter;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace meshtime

@@ -178,13 +178,14 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskRoster& request) {
                                              : Bytes()});
 }
 
-ipc::Report FrontDesk::report(bool passed_on) {
+ipc::Report FrontDesk::report() {
   const Roster& roster = *device_.roster();
   const Counter now = platform_.now();
   ipc::Report report = status_;
   report.roster_version = roster.version();
   report.calendars_unrated = roster.rules().calendar == CalendarKind::none;
-  report.keeper = device_.report(now, passed_on);
+  // Its forecasts say what a cut would do. A client that relies on one asks for an assurance.
+  report.keeper = device_.report(now, false);
   neighbours_.complete(report.keeper.neighbours, roster, now);
   report.counters.clients_dropped = clients_.dropped();
   report.air = device_.air_report();

@@ -21,8 +21,8 @@ class FrontDesk {
             ipc::Report& status, DiskThread& disk, const KnownRosters& rosters);
 
   /// All that `status` shows. Logs any neighbour that has gone silent since the last call.
-  /// `passed_on` as in `Device::report`.
-  ipc::Report report(bool passed_on = true);
+  ipc::Report report();
+  [[nodiscard]] bool owes_assurances() const { return !to_assure_.empty(); }
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }

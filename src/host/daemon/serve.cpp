@@ -10,6 +10,7 @@
 #include "device/log/store/owner.h"
 #include "device/mac/frames.h"
 #include "device/roster/signed_roster.h"
+#include "device/steering/mesh_clock.h"
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/front_desk.h"
 #include "host/daemon/record_warnings.h"
@@ -276,6 +277,24 @@ class Daemon final : public Port {
     }
   }
 
+  /// Returns when to try again, as they wait for a turn of the clock that is yet to come.
+  HostTime give_assurances() {
+    if (!desk_.owes_assurances()) return HostTime::never();
+    if (const Counter now = platform_.now(); page_) {
+      const Counter turn = device_.defer_turn(published_turn_, now);
+      if (turn > now && turn - now <= kTurnDelay) return platform_.host_time(turn);
+    }
+    // The clock may be turned, even for one that is then refused.
+    outlook_changed_ = true;
+    desk_.give_assurances([this](std::span<const Outlook> assured) {
+      if (page_trouble_) throw std::system_error(page_trouble_, "the daemon has no shared page");
+      if (!page_) return;
+      page_->assure(assured);
+      publish(*page_);
+    });
+    return HostTime::never();
+  }
+
   /// Does all that the device has asked for, and sets the timer.
   void settle() {
     desk_.resume();
@@ -293,12 +312,7 @@ class Daemon final : public Port {
     for (ArchiveBatch& batch : std::exchange(output.archive, {})) platform_.archive(std::move(batch));
     for (const CableMessage& message : std::exchange(output.cable, {})) platform_.send_cable(message);
     submit_to_disk();
-    desk_.give_assurances([this](std::span<const Outlook> assured) {
-      if (page_trouble_) throw std::system_error(page_trouble_, "the daemon has no shared page");
-      if (!page_) return;
-      page_->assure(assured);
-      publish(*page_);
-    });
+    const HostTime assures_at = give_assurances();
     if (page_ && std::exchange(outlook_changed_, false)) publish(*page_);
     for (StampResult& result : std::exchange(output.stamps, {})) desk_.finish(std::move(result));
     for (Accusation& accusation : std::exchange(output.accusations, {})) note_flag(std::move(accusation));
@@ -311,7 +325,7 @@ class Daemon final : public Port {
       device_wake_ = due == Counter::never() ? HostTime::never() : platform_.host_time(due);
     }
     platform_.before_sleep();
-    loop_.set_timer(std::min(device_wake_, platform_.next_wake()));
+    loop_.set_timer(std::min({device_wake_, platform_.next_wake(), assures_at}));
   }
 
   void note_flag(Accusation accusation) {
@@ -326,7 +340,7 @@ class Daemon final : public Port {
   void note_status(Counter now) {
     if (now < next_status_note_ || !spdlog::should_log(spdlog::level::warn)) return;
     next_status_note_ = now + 3 * kSecond;
-    const ipc::Report report = desk_.report(false);
+    const ipc::Report report = desk_.report();
     record_watch_.note(report.log, *device_.roster(), now);
     const Answer& answer = report.keeper.answer;
     if (std::exchange(noted_reason_, answer.reason) == answer.reason) return;

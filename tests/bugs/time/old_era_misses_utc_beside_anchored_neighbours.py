@@ -1,11 +1,12 @@
 """A mine began a minute behind true time. It gets feeds, and a new era as the manual says, while a heading is cut off.
 Once the way is open, and a device there has had the new roster for 10 s, its interval must hold true time as long as
-its neighbour says `anchored`.
+its neighbour says `anchored`. Meanwhile somebody watches its `status`, which has a forecast.
 
 With CONTROL=1 nothing is cut off.
 """
 
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from rig import Bridge, require, text, until
@@ -15,7 +16,7 @@ AHEAD_NS = 60 * 10**9
 NEIGHBOUR, DEVICE = 7, 8
 
 
-def case(folder: Path) -> None:
+def case(folder: Path, asked_of_it: Sequence[object] = ("status",)) -> None:
     mine = Site(folder, 12, anchors=[1, 2, 3], voters=range(7))
     mine.settle()
     neighbour, device = mine.client(NEIGHBOUR), mine.client(DEVICE)
@@ -29,7 +30,7 @@ def case(folder: Path) -> None:
         if not CONTROL:
             until(lambda: neighbour.now().anchored, "an anchored era")
             mine.heal()
-        until(lambda: roster.read_bytes() != before, "the roster to come")
+        until(lambda: mine.json(DEVICE, *asked_of_it) and roster.read_bytes() != before, "the roster to come")
         joined, wrong = time.monotonic(), ""
         while (after := time.monotonic() - joined) < 60:
             asked, answer = true_ns() + AHEAD_NS, device.now()
