@@ -72,6 +72,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
+- [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
 - [Consumers of `events` missed doubts, and their alarms waited for others'](library/consumers-missed-doubts.md)
@@ -136,6 +137,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`stamp`, `get`, the libraries and the bridge hid a possible retry](library/possible-retry-was-hidden.md)
 - [`wait` assured what clients could not read](library/assured-but-not-published.md)
 - [miniSEED records claimed a quality that they lacked, and spoilt input ended the recording](library/miniseed-claimed-what-it-lacked.md)
+- [miniSEED records kept their quality across a suspend](library/miniseed-missed-a-suspend.md)
 - [miniSEED records kept their quality over a loss that no tie saw](library/miniseed-missed-a-loss.md)
 
 ## Operating a mine
@@ -635,14 +637,17 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A chip's drift or correction loses the time for good](time/chip-drift-loses-the-time.md)
 - [A date that is put right on waking hides a pause](time/corrected-date-hides-a-pause.md)
 - [A fast laptop puts a mine a day ahead for good](time/fast-laptop-dates-an-era.md)
+- [A first rate that is measured in a storm stays](time/u18-first-rate-in-a-storm.md)
 - [A flag, or distance, splits a chain of NTP servers](time/a-flag-or-distance-splits-a-chain.md)
 - [A new era takes the time from a fresh capture](time/capture-before-a-new-era.md)
 - [A passed warning gives a late starter too low a ceiling](time/passed-warning-is-dated-too-early.md)
+- [A past reading that grew 5% wider](time/u19-past-reading-grew-wider.md)
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)
 - [A pause that feeds show is missed, or leaves no time](time/news-of-a-pause-stops-short.md)
 - [A pause that three chips showed is forgotten](time/pause-that-chips-showed-is-forgotten.md)
 - [A ruling on unrated chips was not saved](time/a-ruling-on-unrated-chips-was-not-saved.md)
 - [A shutdown that kills the daemon hides a set chip](time/shutdown-that-kills.md)
+- [A slew stretches an assurance](time/u15-slew-stretches-an-assurance.md)
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
@@ -712,6 +717,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [T443: A chip that steps in a blackout](time/t443-coarse-trim.md)
 - [T453: Chips that a shutdown sets shift the time](time/t453-chips-set-at-shutdown.md)
 - [T963: An era from a fast laptop reached a stopped device](time/t963-an-era-from-a-fast-laptop.md)
+- [T1104: Dates that are set forward read as a pause](time/t1104-set-dates-read-as-a-pause.md)
 - [Time goes back beyond the neighbours of a sound disk](time/far-disk-keeps-no-time.md)
 - [Time is given before it is saved](time/time-is-given-before-it-is-saved.md)
 - [U12: Two members' leaps make a sound device blame its own clock](time/u12-two-leaps-blame-a-third-clock.md)

@@ -29,4 +29,4 @@ At first no chip that had ever leapt could deny. A tester (a model) set five dat
 
 ## What remains
 
-A doubt is not on the disk, though the bounds that it has widened are. Devices of 0.7 neither heed it nor pass it on, so finders beyond them have no time until feeds or a new era. Nor can they deny one. So two upgraded neighbours whose dates are set forward while they are stopped have no time among hosts of 0.7, where before they had. That is open, as S2010. They could tell of the leap as a running device does, which 0.7 answers, but that was not built.
+A doubt is not on the disk, though the bounds that it has widened are. Devices of 0.7 neither heed it nor pass it on, so finders beyond them have no time until feeds or a new era. Nor can they deny one. So two upgraded neighbours whose dates are set forward while they are stopped have no time among hosts of 0.7, where before they had. That is open, as S2010. They could tell of the leap as a running device does, which 0.7 answers, but that was not built. A device of 0.7 answers the same if it was paused too, and has restarted or [forgotten that](../bugs/time/pause-that-chips-showed-is-forgotten.md). So its answer would turn a missing time into a wrong one.

@@ -12,6 +12,6 @@ A unit that is given no `--signer` knows nothing that tells the two histories ap
 
 The unit does not wait for such words, as a sleeper can take minutes to hear a knock. So a thief who answers first, or out of the mine's earshot, still takes it, and only `--signer` prevents that. `recover` and `roster show` print the key to give.
 
-**H1201 is open, but not impossible.** `join` could refuse to run without `--signer`. That was weighed for 0.8 and not built. It would stop every installer's script, also in mines whose key was never replaced. And it would not mend the case: whoever lacks the new key gives the old one as the signer, as `roster show` prints it from an old folder, and the thief's roster passes. What would mend it is a unit that goes back to asking once it hears of the succession. That must first keep the stamps that it has issued under the thief's number, and is untried.
+**H1201 is open, but not impossible.** `join` could refuse to run without `--signer`. That was weighed for 0.8 and not built. It would stop every installer's script, also in mines whose key was never replaced. And it would not mend the case: whoever lacks the new key gives the old one as the signer, as `roster show` prints it from an old folder, and the thief's roster passes. That was since run, with `--signer` always given, and the unit took the thief's roster as before. What would mend it is a unit that goes back to asking once it hears of the succession. That must first keep the stamps that it has issued under the thief's number, and is untried.
 
 **Test.** `fleet/replaced_authority_key_takes_a_newcomer.py`, `fleet/old_key_takes_a_plain_newcomer.py` and `Spare.ASuccessorHasSignedOnlyWhatBearsItsSignature`.

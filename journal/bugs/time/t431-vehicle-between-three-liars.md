@@ -37,6 +37,8 @@ So it answers `unsynchronized`, and `status` asks for a survey. That costs every
 | Neighbours' signed lists, chained back to the voters | It is a survey, made afresh by every vehicle |
 | The fourth-best edge | Five neighbours serve a vehicle. It would need seven, where a tunnel may have six |
 
+The untrue survey has since been shown, as T2101. Two of the three liars were surveyed as neighbours, through a cross-cut that then fell in. On one seed of three, a vehicle's bounds missed 37 times, by up to 7 µs. Taking a surveyed link only while its ends name each other would pass that script, and no more: two liars can name each other. The frames are then those of three sound devices beside a cross-cut that stands. The vehicle could say `unsynchronized` only by doing so at every survey, as any may have become untrue.
+
 ## Test
 
-`TwoNeighbourhoods.*` and `suspects/vehicle_between_three_liars.py`. With no survey: `suspects/unsurveyed_vehicle_between_three_liars.py` and `time/vehicle_asks_for_a_survey.py`.
+`TwoNeighbourhoods.*` and `suspects/vehicle_between_three_liars.py`. With no survey: `suspects/unsurveyed_vehicle_between_three_liars.py` and `time/vehicle_asks_for_a_survey.py`. Open: `time/vehicle_on_an_untrue_survey.toml`.
