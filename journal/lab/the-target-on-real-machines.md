@@ -122,3 +122,8 @@ Vehicles gather on those roads, and in earlier runs even their fixed devices' up
 Can one idle machine of 32 cores carry the whole scenario at speed 0.5? This ran once, on a build with [forks](../time/what-forks-gave.md), vehicles as clients and a changed lockstep, whose code was lost.
 
 **Only in calm.** It was 4 s behind in the accident, and 67 s by the end. No answer was wrong and no issued stamp was lost, but one stamp in eight was not issued. The outside witness was stopped before its verdict. So the accident and the backlog after the heal set the cost of a process, and a profile of a calm mine misleads.
+
+## The ninth question
+
+With vehicles on a budget and far copies first, does the whole scenario keep its promises as 8,000 processes, with clients throughout, when whole machines lose power, pause and are cut off in the aftershocks? And do the silent devices and the lone copy of an earlier run come back?
+One machine of 32 cores fell behind at speed 0.3, and cannot lose power. Twelve of 8 cores are the fewest that have kept up, at 0.28, so twelve run at 0.26. One more simulates the same seed with no excuse for load, as the yardstick.
