@@ -249,5 +249,6 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Two thousand new seeds on 0.5](lab/two-thousand-seeds.md) | Of 2,000 new seeds on 0.5, 14 broke a promise and 5 failed otherwise. No interval was wrong. | A measurement of its day. |
 | [What random mines found](lab/random-mines.md) | The first 300 random mines failed 18 times where fixed scenarios had passed, and each cause was traced. | Partly replaced: its rules for founding gave way to [a few](time/founding-by-few-rules.md). |
 | [What the fixes of 0.6 cost](lab/what-the-fixes-of-0.6-cost.md) | The fixes of 0.6 made the slowest stamps 11% slower in calm, and cost 1.5% of battery life. | A measurement of its day. |
+| [Where the manual disagreed](lab/where-the-manual-disagreed.md) | A reader found 24 places where the documents of 0.7 disagreed with each other, or with what the product is for. They now agree, but in about half of them the product still misses a promise, and the manual says so. | Stands. |
 | [Where the simulator's time goes](lab/simulator-speed.md) | The simulator's profile is flat, and four fifths of it is the device's code, so tuning gained about a tenth. | Stands. |
 | [Where the target's time goes](lab/where-the-time-goes.md) | Devices mostly wait. Vehicles make 14% of the stamps, and over half of those that are not clear in a minute. | Stands. |

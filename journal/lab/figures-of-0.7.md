@@ -127,5 +127,36 @@ The first run of the new clients was on a disturbed host. At 14 hops 0.7 states 
 | its processor for each process | 0.5%, 1.0 to 1.1%, 1.0% |
 | gaps over 1, 3, 5 and 10 hops from an archive of 0.4, µs | 38, 56, 97, 102 |
 | the sweep on 0.6: seeds that break a promise, and that fail otherwise | 31 and 6 of 1,520 |
+| `working-mine.toml` as processes on 0.6, from 180 to 330 s: half-width, µs | 141 to 144 |
 | `sealed.toml` on 0.6: tight after the heal; half the backlog, and all | 172 s; 37 and 94 minutes |
 | `refuge.toml` on 0.6: the same | 48 s; 84% in 115 minutes |
+
+## The sweep on 0.6
+
+Of the 1,520 seeds from 940001, **37 fail, and 31 of those break a promise**. None gave a wrong interval or lost a record. The first 1,212 ran at `e29bba8b`, and the rest at `9f554233`. A seed can fail in several ways.
+
+| kind | seeds | bugs |
+| --- | --- | --- |
+| `not_clear`, on a slow radio and on a fast one | 24 and 5 | R170, R221 |
+| of those, `stuck` | 6 | R220 |
+| `no_time` | 2 | S22, S982 |
+| `forecast` | 1 | since fixed |
+| `not_mended` or `not_issued` | 8 | S22, S982 |
+
+## Figures of 0.5 and single runs that left the manual
+
+The table is of 0.5. Its first two rows are of `working-district.toml`.
+
+| mine | measured | goal |
+| --- | --- | --- |
+| the same with 25% of frames lost: half-width, and witnessed (0.5) | 257 µs and 89% | 60% |
+| the same on four channels (0.5) | 161 µs and 99.99% | 90% |
+| [drawn mines](../../docs/sweep.md#working-mines) that are tight in calm, and issue every stamp (0.5) | **58 of 73** | 95% |
+| those of them with four channels, six, and more (0.5) | 1 of 8, 6 of 9, and 51 of 56 | |
+| drawn mines with stamps that get clear late, and with no time somewhere (0.5) | **27 and 4 of 73** | none |
+
+On 0.6, an alarm crossed 70 hops within 25 s, just after the nearer gateways had failed (`far-alarms.toml`).
+
+In one run of `bench/mirror.py` on 0.5, with 129 real gateways on 8 cores, a mirror took 7,300 stamps a second.
+
+`tests/instruments/long_trace.py`, with `TRACE_S=3600`, records an hour at 6 kHz from a crystal that is 37 ppm fast, rated at 50. Its device is cut off for 310 s, and killed meanwhile. In one run, ObsPy read one trace, and no sample was outside its record's claim, as recorded or made even. The median claim was 63 µs and the widest 25 ms. The median error was 8 µs, and the worst 347 µs.
