@@ -14,7 +14,7 @@ Fixed for answers. Found by an independent tester of clients' records under faul
 
 We blamed the first alone, as the ruling had, and five runs of six still failed. We then blamed a full slot, and rounds that come close together. What gave the third away was that a run was either right in every reading or wider in nearly all. Six runs of six then passed.
 
-**What remains.** A *stamp* of such a capture is signed by the new start, so on a member it can still be up to about three times as wide.
+**What remains.** A *stamp* of such a capture is signed by the new start, so on a member it can still be up to about three times as wide. That is S2150, which `recorder/stamp_of_a_capture_is_wider_after_a_restart.py` shows. No fix has been tried.
 
 **Cost.** The file in shared memory grows from 150 to 600 kB.
 
