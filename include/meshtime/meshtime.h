@@ -246,8 +246,8 @@ bool meshtime_may_be_retry(const meshtime_stamp* stamp);
  * that stamps of it can be compared closely. Nothing rings. An older moment gives MESHTIME_REFUSED. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_keep_trails(meshtime_client* client, meshtime_moment at);
 
-/* Waits until a gateway has said that its archive has a stamp of this device's, or gives MESHTIME_TIMED_OUT.
- * The stamp is sent whether or not anybody waits. */
+/* Waits until a gateway has archived a stamp of this device's, or gives MESHTIME_TIMED_OUT. An alarm needs
+ * two gateways, if a second answers. The stamp is sent whether or not anybody waits. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_wait_delivered(meshtime_client* client, const char* id,
                                                             int64_t timeout_ns);
 
