@@ -25,7 +25,7 @@ The reader was a model that had written none of the code. Most of its places had
 | 11 | A gateway cannot hide dead devices, but its word is taken for a whole stretch | Words. The changelog speaks only of claimed restarts. The page on watching now says what a liar can still hide, and until when. With no survey it can hide more, which is among the untested |
 | 12 | Each line of `events` has the timeline's caution, but some are unjudged or withheld | Mended: cautions come by default. The page now says "each judged line" |
 | 13 | No order rests on trails, but hindsight time does | Mended, and words. An order rests on its issuers' own trails and the voters', within the roster's allowance, and on no other device's. V190 is of the gap with trails alone |
-| 14 | A daemon that is held up keeps its assurance, or may answer wider | Mended: `wait` assures only what the daemon has published. The bound's page gives what a slew can still do |
+| 14 | A daemon that is held up keeps its assurance, or may answer wider | Partly mended: `wait` assures only what the daemon has published. That a slew could still stretch the interval is a bug of the product, so the command's page keeps its promise |
 | 15 | A capture is as tight as it was then, or wider after a restart | [Mended for answers](../bugs/library/o391-capture-after-a-restart.md). Stamps still miss it. The manual called that a known issue, but no list had it. It is now S2150 |
 | 16 | A key is stamped again only with no holder in reach, or beside one | [Mended](../bugs/records/l1900-retry-waits-behind-a-backlog.md): the answer is then "in doubt". An alarm is still signed, and marked |
 | 17 | Delivery waits for one gateway, or two | Words. The header left out that an alarm needs two |
