@@ -18,6 +18,7 @@ import ssl
 import sys
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -32,7 +33,8 @@ KINDS = ("alarms", "doubts", "readings")
 MOST_IN_FLIGHT = 100
 # Brokers commonly queue 1,000 messages for a subscriber. So many may be sent ahead of the pace, or so many alarms more.
 BURST, ALARMS_BURST = 250, 650
-CATCH_UP = 25.0  # Messages a second, beyond the mine's own rate.
+CATCH_UP = 25  # Messages a second, beyond the mine's own rate.
+SPANS_S = [10 << doublings for doublings in range(17)]  # Up to a week.
 REST_S = 2
 PATIENCE_S = 15  # For any answer of the broker's.
 UNHEARD_FOR_S = 600  # So long an alarm is repeated while it has no subscriber.
@@ -48,29 +50,40 @@ class Message(NamedTuple):
 
 
 class Tally:
-    """Counts events by the ten seconds."""
+    """Counts events in spans of every length, as an archive may be filled all the time, or once a day."""
 
     def __init__(self) -> None:
-        self.counts: dict[int, int] = {}
+        self.counts: dict[int, dict[int, int]] = {span: {} for span in SPANS_S}
+        self.new = Counter[int]()  # By the second.
 
     def add(self, second: float) -> None:
-        self.counts[int(second // 10)] = self.counts.get(int(second // 10), 0) + 1
-        if len(self.counts) > 1000:
-            del self.counts[next(iter(self.counts))]
+        self.new[int(second)] += 1
+        if len(self.new) > 1000:
+            self.sort_new()
+
+    def sort_new(self) -> None:
+        for span, counts in self.counts.items():
+            for second, count in self.new.items():
+                counts[second // span] = counts.get(second // span, 0) + count
+                if len(counts) > 1000:
+                    del counts[next(iter(counts))]
+        self.new.clear()
 
     def steady_rate(self, second: float) -> float:
-        """What three of the last four spans reached, of 10 s, a minute or ten. One burst or lull changes nothing."""
-        past = [self.counts.get(int(second // 10) - back, 0) for back in range(1, 241)]
-        return max(sorted(sum(past[turn * span:(turn + 1) * span]) for turn in range(4))[1] / (10 * span)
-                   for span in (1, 6, 60))
+        """What three of the last four spans of any one length reached. One burst or lull changes nothing."""
+        def rate(span: int) -> float:
+            past = sorted(self.counts[span].get(int(second) // span - back, 0) for back in range(1, 5))
+            return min(past[1], sum(past) / 4) / span  # Bursts that are further apart than a span can fill three.
+        self.sort_new()
+        return max(map(rate, SPANS_S))
 
 
 class Pace:
     """MQTT tells a publisher nothing of a subscriber's queue. Any subscriber must keep up with the mine, though, so
     messages go only a little faster than the mine makes them."""
 
-    def __init__(self, catch_up: float, now: float) -> None:
-        self.catch_up, self.credit, self.credited_at = catch_up, float(BURST), now
+    def __init__(self, now: float) -> None:
+        self.credit, self.credited_at = float(BURST), now
         # An old backlog comes fast and was made slowly, and a past surge was made fast and comes no more.
         self.came, self.made, self.made_at, self.noted_at = Tally(), Tally(), 0.0, now
 
@@ -82,7 +95,7 @@ class Pace:
 
     def allowed(self, now: float) -> tuple[int, int]:
         """How many messages may go, and how many of those need not be alarms."""
-        rate = 1.25 * min(self.came.steady_rate(now), self.made.steady_rate(self.made_at)) + self.catch_up
+        rate = 1.25 * min(self.came.steady_rate(now), self.made.steady_rate(self.made_at)) + CATCH_UP
         self.credit, self.credited_at = min(self.credit + rate * (now - self.credited_at), BURST), now
         return max(math.floor(self.credit) + ALARMS_BURST, 0), max(math.floor(self.credit), 0)
 
@@ -339,11 +352,7 @@ def read_options() -> argparse.Namespace:
     parser.add_argument("--ca-file", help="trust these certificates, and not the host's")
     parser.add_argument("--cert-file", help="this client's certificate")
     parser.add_argument("--key-file", help="its key, unless that is in the same file")
-    parser.add_argument("--catch-up", type=float, default=CATCH_UP, metavar="RATE",
-                        help="how many messages a second every subscriber can take beyond the mine's own (%(default)g)")
     options = parser.parse_args()
-    if not 1 <= options.catch_up < math.inf:
-        parser.error("--catch-up must be a number, and at least 1")
     files = {"--ca-file": options.ca_file, "--cert-file": options.cert_file, "--key-file": options.key_file}
     for name, file in files.items():
         if file and not (os.path.isfile(file) and os.access(file, os.R_OK)):
@@ -373,7 +382,7 @@ def read_events(archive: str, cursor: str | None, events: "queue.Queue[dict[str,
 def main() -> None:
     options = read_options()
     try:
-        outbox, pace = Outbox(options.cursor_file), Pace(options.catch_up, time.monotonic())
+        outbox, pace = Outbox(options.cursor_file), Pace(time.monotonic())
         broker, events = Broker(options, outbox, pace), queue.Queue[dict[str, Any] | Exception](1000)
         threading.Thread(target=read_events, args=(options.archive, outbox.read, events), daemon=True).start()
         while True:

@@ -19,10 +19,10 @@ from alarms import long_line  # noqa: E402
 RATE, SECONDS = 60, 90
 # Each has what comes in each second, when that was made, and how many a second its subscriber takes.
 PLAY = """
-from to_mqtt import CATCH_UP, Pace
-def play(name, comes, made, takes, most_left, are_alarms=False):
-    pace, waiting, queued, worst = Pace(CATCH_UP, 0), 0, 0, 0
-    for now in range(3600):
+from to_mqtt import Pace
+def play(name, comes, made, takes, most_left, are_alarms=False, seconds=3600):
+    pace, waiting, queued, worst = Pace(0), 0, 0, 0
+    for now in range(seconds):
         for place in range(comes(now)):
             pace.note(made(now, place), now)
         waiting += comes(now)
@@ -40,6 +40,8 @@ play("one batch", lambda now: 40_000 * (now == 9), live, 30, 0)
 play("alarms", lambda now: 5000 * (now == 9), live, 30, 0, are_alarms=True)
 play("a week's archive", lambda now: 2000 * (now < 40), lambda now, place: (now * 2000 + place) * 7 * 10**9, 30, 0)
 play("a cut heals", lambda now: 100 * (now < 600), lambda now, place: (now * 100 + place) * 10**9, 30, 0)
+play("mirrored every 20 minutes", lambda now: 40 * 1200 * (now % 1200 == 0),
+     lambda now, place: (now * 40 + place) * 10**9 // 40, 80, 0, seconds=3 * 3600)
 """
 
 

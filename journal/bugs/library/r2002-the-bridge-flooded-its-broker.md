@@ -20,6 +20,6 @@ Only the last option was built. The others were reasoned about.
 
 **What failed.** The first version fell over 30 s behind 60 readings a second, on a host whose disk was overloaded. That run was not traced, and the code showed two causes. The cursor's file was synced at every turn of the loop, and now gets at most a tenth of the time. And the rate was the least of three spans, so one stall of the mine cancelled it for 30 s.
 
-**Cost.** The 4,000 readings take 150 s. The 25 is a guess at a slow subscriber, half as fast as the finder's, and `--catch-up` replaces it. One that is slower than the pace, or away, still loses messages once its queue is full.
+**Cost.** The 4,000 readings take 150 s. The 25 is a guess at a slow subscriber, half as fast as the finder's, and an option to replace it was [later deleted](the-bridge-fell-behind-a-mirror-on-a-timer.md). One that is slower than the pace, or away, still loses messages once its queue is full.
 
 **Tests.** `clients/bridge_floods_the_brokers_queue.py`. `tests/stream/pace.py` keeps the pace from being too slow, with 60 readings a second to a broker 100 ms away, and plays eight other shapes of traffic.
