@@ -19,6 +19,8 @@ constexpr auto kLongestBusy = std::chrono::seconds(10);
 constexpr auto kKeepUpEvery = std::chrono::seconds(1);
 /// Somebody may be putting a backup in its place.
 constexpr auto kBeginAgainAfter = std::chrono::seconds(30);
+/// After so long without a step the control room is told, and after the longest, devices go elsewhere.
+constexpr Nanos kSlowStep = 12 * kSecond;
 constexpr Nanos kLongestStep = 30 * kSecond;
 constexpr Nanos kNoteEvery = 10 * kSecond;
 constexpr auto kStopPatience = std::chrono::seconds(5);
@@ -107,20 +109,25 @@ void ArchiveWriter::keep_up() {
 
 void ArchiveWriter::look_for_stall() {
   // A pause of the whole daemon says nothing of the disk.
-  if (host_now() - std::exchange(looked_, host_now()) > kLongestStep / 2 && !stalled_) progress_ = host_now();
+  if (host_now() - std::exchange(looked_, host_now()) > kSlowStep * 2 / 3 && disk_ == Disk::answers)
+    progress_ = host_now();
   if (const auto time = port_.device().answer(platform_.now()).time) time_ = *time;
-  const bool stalled = host_now() - progress_.load() > kLongestStep;
-  if (std::exchange(stalled_, stalled) == stalled) return;
+  const Nanos silence = host_now() - progress_.load();
+  const Disk disk = silence > kLongestStep ? Disk::stalled : silence > kSlowStep ? Disk::slow : Disk::answers;
+  const Disk last = std::exchange(disk_, disk);
+  if (last == disk) return;
   show_state();
-  stalled ? spdlog::error("{}", trouble_) : spdlog::info("the disk of {} answers again", path_.string());
+  if (last == Disk::answers) spdlog::error("{}", trouble_);
+  if (disk == Disk::answers) spdlog::info("the disk of {} answers again", path_.string());
 }
 
 void ArchiveWriter::show_state() {
-  trouble_ = stalled_ ? fmt::format("records wait in the mine, as the disk of {} has stalled", path_.string())
-                      : told_;
+  trouble_ = disk_ == Disk::answers
+                 ? told_
+                 : fmt::format("records wait in the mine, as the disk of {} has stalled", path_.string());
   // In this order, as the second may send the only advert that is passed on.
   port_.device().set_archive_faulty(!trouble_.empty());
-  port_.device().set_cable(up_ && !stalled_, platform_.now());
+  port_.device().set_cable(up_ && disk_ != Disk::stalled, platform_.now());
 }
 
 void ArchiveWriter::add(ArchiveBatch batch) {

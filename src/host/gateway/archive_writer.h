@@ -70,7 +70,7 @@ class ArchiveWriter {
   std::optional<inquiry::Retention> keep_;
   bool up_ = false;   ///< As the thread last told,
   std::string told_;  ///< with this problem.
-  bool stalled_ = false;
+  enum class Disk : std::uint8_t { answers, slow, stalled } disk_ = Disk::answers;
   HostTime looked_ = host_now();
   std::string trouble_;
   std::atomic<HostTime> progress_ = host_now();  ///< When the thread last finished a step.

@@ -40,6 +40,7 @@ def case(folder: Path) -> None:
     until(lambda: "archive_failing" not in findings(), "an archive")
     (folder / "stalled").touch()
     mine.stamp(1, "roof fall")
-    eventually(90, lambda: "archive_failing" in findings(), "the gateway does not call its archive failing")
+    eventually(25, lambda: "archive_failing" in findings(), "the gateway does not call its archive failing")
+    eventually(65, lambda: not status(mine.devices[0], "mine")["archiving"], "it still draws the mine's records")
     mine.running[0].send_signal(signal.SIGTERM)
     eventually(60, lambda: mine.running[0].poll() == 0, "it cannot be stopped")
