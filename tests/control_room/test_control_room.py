@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -20,6 +21,21 @@ SELECT = "getSelection().selectAllChildren(document.querySelector(arguments[0]))
 # The colour that the map has at a device.
 COLOUR_AT = """const [x, y] = map.spots[arguments[0]].map((at) => at * map.canvas.width / map.size[0]);
 return [...map.pen.getImageData(x, y, 1, 1).data].slice(0, 3)"""
+# How many devices words have painted over.
+COVERED = """const errors = () => {
+  map.draw();
+  const [{width, height}, ratio] = [map.canvas, map.canvas.width / map.size[0]];
+  const {data} = map.pen.getImageData(0, 0, width, height);
+  return map.looks.flatMap(([{colour}, members]) => members.filter((each) => map.seen(each.device)).map((each) => {
+    const [x, y] = map.spots[each.device].map((at) => Math.floor(at * ratio));
+    const own = colour.match(/\\w\\w/g).map((part) => parseInt(part, 16));
+    return Math.max(...own.map((part, which) => Math.abs(part - data[4 * (y * width + x) + which])));
+  }));
+};
+map.label = () => {};
+const bare = errors();
+delete map.label;
+return errors().filter((error, at) => error > bare[at] + 60).length"""
 RED, GREEN, BLUE, GREY = [194, 43, 43], [108, 196, 161], [37, 99, 235], [91, 98, 112]
 # The page gets `change` applied to each report from now on.
 REWRITE = """window.realFetch ??= fetch; const change = (mine) => { %s };
@@ -259,6 +275,18 @@ class MapTest(BrowserTest):
         west, east, below = page.run("return [209, 399, 7999].map((device) => map.spots[device])")
         self.assertTrue(west[0] < east[0] and west[1] == east[1] < below[1])
         self.assertEqual(page.errors(), [])
+
+    def test_no_label_covers_a_device(self) -> None:
+        self.raise_alarms(*(b"%d\tmethane\tCH4 2.1%%" % device for device in (1820, 3000, 4500, 6100)))
+        for width in (1280, 390):
+            page = self.open(width)
+            page.wait_for("#alarm-count", "^4 new")
+            for view, zoom in itertools.product(("section", "plan", "links"), (1, 8, 64)):
+                page.click(f"#view [value={view}]")
+                page.run("map.goTo(3000); map.move(0, 0, arguments[0] / map.zoom)", zoom)
+                self.assertEqual(page.run(COVERED), 0, (width, view, zoom))
+                self.assertTrue(page.run("return map.labels.some((box) => box.width > 60)"), "no alarm is named")
+                self.photograph(page, f"labels-{width}-{view}-{zoom}")
 
     def test_an_alarm_shows_as_text_while_the_mine_is_slow_and_stays_until_it_is_seen(self) -> None:
         page = self.open(1280)

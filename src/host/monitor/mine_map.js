@@ -48,6 +48,9 @@ function looksOf(devices) {
   return [...byLook].filter(([, members]) => members.length);
 }
 
+/** @type {(a: DOMRect, b: DOMRect) => boolean} */
+const overlap = (a, b) => a.left <= b.right && b.left <= a.right && a.top <= b.bottom && b.top <= a.bottom;
+
 class MineMap {
   /** @param {(device: DeviceRow) => string} describe */
   constructor(describe, sortByLook = looksOf) {
@@ -87,6 +90,10 @@ class MineMap {
     this.picked = -1;
     /** @type {DOMRect[]} */
     this.labels = [];
+    /** @type {DOMRect[]} Those that are words, and lie on devices. */
+    this.intruders = [];
+    /** @type {DOMRect[]} Of the devices in sight. */
+    this.marks = [];
     /** @type {WeakSet<Point>} The spots that have had their chance of one. */
     this.named = new WeakSet();
     this.listen();
@@ -222,24 +229,31 @@ class MineMap {
     pen.scale(ratio, ratio);
     pen.font = '600 12px system-ui, sans-serif';
     pen.lineJoin = 'round';
-    this.labels = [];
+    [this.labels, this.intruders] = [[], []];
     this.fit();
     const visible = mine.devices.filter((each) => this.seen(each.device));
     const dot = Math.min(Math.max(Math.sqrt(this.size[0] * this.size[1] / visible.length) / 7, 0.7), 5);
     this.drawLinks(mine.devices, dot);
-    for (const [{colour, size}, members] of this.looks) this.drawDots(members, dot * size + size - 1, colour);
+    this.marks = visible.flatMap(({device}) => {
+      const spot = this.spots[device];
+      return spot ? [new DOMRect(spot[0] - dot, spot[1] - dot, 2 * dot, 2 * dot)] : [];
+    });
+    this.drawDevices(dot);
     this.drawGateways(visible, 1.3 * dot + 0.8);
     if (this.found.length <= 10 * MOST_NAMED) this.drawRings(this.found, dot + 3, '#2563eb', 1.5);
     const badges = this.drawWeakSpots(dot);
     const signs = this.drawFalls(mine);
     this.drawAlarms();
-    for (const [spot, place] of signs) this.label(spot, place, '#8a5a00', 14);
+    for (const [spot, place] of signs) this.label(spot, place, true, '#8a5a00', 14);
     this.labels.push(...badges);  // Only now, as no prediction may displace the name of an alarm or a fall.
     const picked = mine.devices.filter((each) => each.device === this.picked);
     this.drawRings(picked, dot + 6, '#111827', 2);
     for (const named of [picked, this.found, visible.filter((each) => each.role === 'gateway'), visible]) {
-      if (named.length <= MOST_NAMED) named.forEach((each) => this.label(this.seen(each.device), each.name));
+      const must = named === picked || named === this.found;
+      if (named.length > MOST_NAMED) continue;
+      for (const each of named) this.label(this.seen(each.device), each.name, must);
     }
+    this.uncover(dot);
     this.drawScale();
     byId('picked', HTMLElement).textContent =
         picked.length ? this.describe(picked[0]) : 'Choose a device on the map to see how it is.';
@@ -289,6 +303,26 @@ class MineMap {
   drawRings(devices, radius, colour, width) {
     [this.pen.strokeStyle, this.pen.lineWidth] = [colour, width];
     this.circle(devices, radius, () => this.pen.stroke());
+  }
+
+  /** @param {number} dot */
+  drawDevices(dot) {
+    for (const [{colour, size}, members] of this.looks) this.drawDots(members, dot * size + size - 1, colour);
+  }
+
+  /**
+   * Where words had no free place, the devices show through them.
+   * @param {number} dot
+   */
+  uncover(dot) {
+    const {pen} = this;
+    const words = new Path2D();
+    for (const box of this.intruders) words.rect(box.x, box.y - 2, box.width, box.height + 4);
+    pen.save();
+    pen.clip(words);
+    this.drawDevices(dot);
+    this.drawDots(this.alarms, 4, ALARM_RED);
+    pen.restore();
   }
 
   /** @type {(devices: DeviceRow[], half: number) => void} */
@@ -360,32 +394,35 @@ class MineMap {
     this.drawRings(this.alarms, 14, ALARM_RED, 2.5);
     this.drawDots(this.alarms, 4, ALARM_RED);
     for (const each of this.alarms.slice(0, MOST_NAMED))
-      this.label(this.seen(each.device), `Alarm: ${each.name}`, ALARM_RED, 18);
+      this.label(this.seen(each.device), `Alarm: ${each.name}`, true, ALARM_RED, 18);
   }
 
   /**
-   * Writes above or below a spot, unless other words are there.
+   * Writes beside a spot, where there are no other words and fewest devices. Unless it `must` be named, it is
+   * left out if it would lie on any.
    * @param {Point | undefined} spot
    * @param {string} text
    */
-  label(spot, text, colour = '#1c2330', apart = 9) {
-    const {pen, labels} = this;
+  label(spot, text, must = true, colour = '#1c2330', apart = 9) {
+    const {pen, labels, size} = this;
     if (!spot || this.named.has(spot)) return;
     this.named.add(spot);
-    const {width} = pen.measureText(text);
-    const left = Math.min(Math.max(spot[0] - width / 2, 2), this.size[0] - width - 2);
-    const box = [-apart - 14, apart]
-                    .map((down) => new DOMRect(left - 2, spot[1] + down, width + 4, 14))
-                    .find(
-                        (one) => one.top >= 0 &&
-                            labels.every(
-                                (other) => one.right < other.left || other.right < one.left ||
-                                    one.bottom < other.top || other.bottom < one.top));
-    if (!box) return;
-    labels.push(box);
+    const width = pen.measureText(text).width + 4;
+    const left = Math.min(Math.max(spot[0] - width / 2, 0), size[0] - width);
+    const [above, level, below] = [spot[1] - apart - 14, spot[1] - 7, spot[1] + apart];
+    const places = [left, spot[0] + apart, spot[0] - apart - width].flatMap(
+        (x) => (x === left ? [above, below] : [level, above, below]).map((y) => new DOMRect(x, y, width, 14)));
+    const [best] = places.filter((one) => one.top >= 0 && one.bottom <= size[1])
+                       .filter((one) => one.left >= 0 && one.right <= size[0])
+                       .filter((one) => !labels.some((other) => overlap(one, other)))
+                       .map((box) => ({box, under: this.marks.filter((mark) => overlap(box, mark)).length}))
+                       .sort((a, b) => a.under - b.under);
+    if (!best || (best.under && !must)) return;
+    labels.push(best.box);
+    if (best.under) this.intruders.push(best.box);
     [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [colour, '#fff', 4];
-    pen.strokeText(text, left, box.bottom - 3);
-    pen.fillText(text, left, box.bottom - 3);
+    pen.strokeText(text, best.box.left + 2, best.box.bottom - 3);
+    pen.fillText(text, best.box.left + 2, best.box.bottom - 3);
   }
 
   drawScale() {
