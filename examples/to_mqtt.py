@@ -34,6 +34,7 @@ MOST_IN_FLIGHT = 100
 # Brokers commonly queue 1,000 messages for a subscriber. So many may be sent ahead of the pace, or so many alarms more.
 BURST, ALARMS_BURST = 250, 650
 CATCH_UP = 25  # Messages a second, beyond the mine's own rate.
+VERDICTS_AHEAD = 12  # So many a second pass waiting readings. One revocation can bring a day's stamps into doubt.
 SPANS_S = [10 << doublings for doublings in range(17)]  # Up to a week.
 REST_S = 2
 PATIENCE_S = 15  # For any answer of the broker's.
@@ -47,6 +48,7 @@ class Message(NamedTuple):
     topic: str
     text: str
     unheard_since: float | None
+    due: float  # 0 until it has been put off.
 
 
 class Tally:
@@ -121,25 +123,28 @@ class Outbox:
         if self.saved not in (saved, self.delivered_to()):
             self.rows.execute("DELETE FROM waiting")
             self.read = self.saved
-        self.save_at = 0.0
+        self.passed: str | None = None  # The cursor after stamps that were passed over since `read`.
+        self.save_at = self.pass_at = self.verdicts_paid_at = 0.0
         self.rests_until = dict.fromkeys(KINDS, 0.0)
 
     def add(self, event: dict[str, Any]) -> bool:
         """False if it is passed over."""
         kind = "doubts" if event["kind"] != "event" else "alarms" if event["urgent"] else "readings"
         if kind == "readings" and event["data"] is None:
+            self.passed = event["cursor"]
             return False
         # By number, as a name could hold a topic's wildcards.
         self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?)", (
-            kind, f"mine/{kind}/{event['device']}", message_of(event), event.get("event", event["id"]), self.read))
-        self.read = event["cursor"]
+            kind, f"mine/{kind}/{event['device']}", message_of(event), event.get("event", event["id"]),
+            self.passed or self.read))
+        self.read, self.passed = event["cursor"], None
         return True
 
     def next(self, busy: set[int], most: int, most_but_alarms: int) -> list[Message]:
-        """Alarms get the places first, and then verdicts. No verdict passes an earlier word on its event."""
+        """Alarms get the places first, and then some verdicts. No verdict passes an earlier word on its event."""
         def some(kind: str, least: float, greatest: float) -> list[Message]:
             return [Message(*row) for row in self.rows.execute("""
-                SELECT number, kind, topic, text, unheard_since FROM waiting AS this
+                SELECT number, kind, topic, text, unheard_since, due FROM waiting AS this
                 WHERE kind = ? AND due BETWEEN ? AND ?
                 AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
                 ORDER BY due, number LIMIT ?""", (kind, least, greatest, most + len(busy))) if row[0] not in busy]
@@ -147,15 +152,21 @@ class Outbox:
         for kind in KINDS if most_but_alarms else KINDS[:1]:
             found += some(kind, 0, 0) + (some(kind, 1e-9, now) if now >= self.rests_until[kind] else [])
         found.sort(key=lambda each: (KINDS.index(each.kind), 0 if each.kind == "alarms" else each.number))
-        return sorted(each for place, each in enumerate(found[:most])
-                      if each.kind == "alarms" or place < most_but_alarms)
+        self.verdicts_paid_at = max(self.verdicts_paid_at, now - MOST_IN_FLIGHT / VERDICTS_AHEAD)
+        ahead = int((now - self.verdicts_paid_at) * VERDICTS_AHEAD)
+        behind = {each.number for each in [each for each in found if each.kind == "doubts"][ahead:]}
+        found.sort(key=lambda each: each.number in behind)
+        going = [each for place, each in enumerate(found[:most]) if each.kind == "alarms" or place < most_but_alarms]
+        self.verdicts_paid_at += min(sum(each.kind == "doubts" for each in going), ahead) / VERDICTS_AHEAD
+        return sorted(going)
 
     def remove(self, message: Message) -> None:
         self.rows.execute("DELETE FROM waiting WHERE number = ?", (message.number,))
 
     def put_off(self, message: Message, wait_s: float = REST_S) -> None:
         """If a whole topic is refused, only a few of its messages are tried again at a time."""
-        self.rests_until[message.kind] = time.monotonic() + REST_S
+        if message.due:
+            self.rests_until[message.kind] = time.monotonic() + REST_S
         self.rows.execute("UPDATE waiting SET due = ?, unheard_since = ? WHERE number = ?",
                           (time.monotonic() + wait_s, message.unheard_since, message.number))
 
@@ -166,7 +177,9 @@ class Outbox:
 
     def save(self) -> None:
         """The cursor's file waits for the disk, so it gets at most a tenth of the time."""
-        if self.rows.in_transaction:
+        if is_passing := bool(self.passed) and time.monotonic() >= self.pass_at:
+            self.read, self.passed, self.pass_at = self.passed, None, time.monotonic() + 1
+        if is_passing or self.rows.in_transaction:
             self.rows.execute("REPLACE INTO place(rowid, read, saved) VALUES(1, ?, ?)", (self.read, self.saved))
             self.rows.commit()
         if (began := time.monotonic()) >= self.save_at and (cursor := self.delivered_to()) and cursor != self.saved:
