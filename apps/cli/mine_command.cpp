@@ -67,11 +67,11 @@ void print_alarms(const std::vector<ipc::Alarm>& alarms, bool all) {
   for (const ipc::Alarm& each : alarms) {
     if (!all && shown >= kMostTroubled && each.age > monitor::kAlarmIsNews) break;
     ++shown;
-    print_line(fmt::format("  {} ago, from {}{}: {}{}{}", monitor::age_text(each.age), each.name,
-                           each.place.empty() ? "" : " (" + each.place + ")",
-                           each.label.empty() ? "no label" : each.label,
-                           each.delay ? ", after " + format_span(*each.delay) + " on its way" : "",
-                           each.data ? "\n    Data: " + data_for_people(*each.data) : ""));
+    print_line(fmt::format(
+        "  {} ago, from {}{}: {}{}{}", monitor::age_text(each.age), each.name,
+        each.place.empty() ? "" : " (" + each.place + ")", each.label.empty() ? "no label" : each.label,
+        each.delay ? ", after " + format_span(*each.delay) + " on its way" : ", and its time is not known",
+        each.data ? "\n    Data: " + data_for_people(*each.data) : ""));
   }
   if (shown < alarms.size())
     print_line(fmt::format("  and {} earlier, which --attention lists", alarms.size() - shown));

@@ -4,6 +4,7 @@
 
 #include "common/base/text.h"
 #include "device/record/bit_coder.h"
+#include "device/record/tries.h"
 #include "host/daemon/alarm_proof.h"
 #include "verify/standing.h"
 
@@ -371,8 +372,10 @@ ipc::Alarms AlarmBoard::list(HostTime now) const {
     return std::tuple(-listed_age(*each, now), each->arrived, each->id);
   });
   for (const Posted* alarm : newest_first) {
+    // Its event may have come long before its stamp.
+    const bool is_undated = alarm->entry && may_be_a_retry(*alarm->entry, alarm->id.index);
     all.alarms.push_back({to_string(alarm->id), alarm->issuer, alarm->name, alarm->place, alarm->label,
-                          alarm->data, listed_age(*alarm, now), alarm->delay});
+                          alarm->data, listed_age(*alarm, now), is_undated ? std::nullopt : alarm->delay});
   }
   return all;
 }
