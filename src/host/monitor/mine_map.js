@@ -92,7 +92,7 @@ class MineMap {
     this.labels = [];
     /** @type {DOMRect[]} Those that are words, and lie on devices. */
     this.intruders = [];
-    /** @type {DOMRect[]} Of the devices in sight. */
+    /** @type {{box: DOMRect, weight: number}[]} Of the devices in sight. */
     this.marks = [];
     /** @type {WeakSet<Point>} The spots that have had their chance of one. */
     this.named = new WeakSet();
@@ -234,10 +234,7 @@ class MineMap {
     const visible = mine.devices.filter((each) => this.seen(each.device));
     const dot = Math.min(Math.max(Math.sqrt(this.size[0] * this.size[1] / visible.length) / 7, 0.7), 5);
     this.drawLinks(mine.devices, dot);
-    this.marks = visible.flatMap(({device}) => {
-      const spot = this.spots[device];
-      return spot ? [new DOMRect(spot[0] - dot, spot[1] - dot, 2 * dot, 2 * dot)] : [];
-    });
+    this.findMarks(dot);
     this.drawDevices(dot);
     this.drawGateways(visible, 1.3 * dot + 0.8);
     if (this.found.length <= 10 * MOST_NAMED) this.drawRings(this.found, dot + 3, '#2563eb', 1.5);
@@ -303,6 +300,16 @@ class MineMap {
   drawRings(devices, radius, colour, width) {
     [this.pen.strokeStyle, this.pen.lineWidth] = [colour, width];
     this.circle(devices, radius, () => this.pen.stroke());
+  }
+
+  /** @param {number} dot */
+  findMarks(dot) {
+    this.marks = this.looks.flatMap(([{size}, members]) => members.flatMap(({device}) => {
+      const [spot, radius] = [this.seen(device), dot * size + size - 1];
+      if (!spot) return [];
+      const box = new DOMRect(spot[0] - radius, spot[1] - radius, 2 * radius, 2 * radius);
+      return [{box, weight: size > 1 ? 100 : 1}];
+    }));
   }
 
   /** @param {number} dot */
@@ -411,11 +418,14 @@ class MineMap {
     const left = Math.min(Math.max(spot[0] - width / 2, 0), size[0] - width);
     const [above, level, below] = [spot[1] - apart - 14, spot[1] - 7, spot[1] + apart];
     const places = [left, spot[0] + apart, spot[0] - apart - width].flatMap(
-        (x) => (x === left ? [above, below] : [level, above, below]).map((y) => new DOMRect(x, y, width, 14)));
+        (x) =>
+            (x === left ? [above, below] : [level, above, below]).map((y) => new DOMRect(x, y, width, 14)));
+    const weightUnder = (/** @type {DOMRect} */ box) =>
+        this.marks.reduce((sum, mark) => sum + (overlap(box, mark.box) ? mark.weight : 0), 0);
     const [best] = places.filter((one) => one.top >= 0 && one.bottom <= size[1])
                        .filter((one) => one.left >= 0 && one.right <= size[0])
                        .filter((one) => !labels.some((other) => overlap(one, other)))
-                       .map((box) => ({box, under: this.marks.filter((mark) => overlap(box, mark)).length}))
+                       .map((box) => ({box, under: weightUnder(box)}))
                        .sort((a, b) => a.under - b.under);
     if (!best || (best.under && !must)) return;
     labels.push(best.box);
