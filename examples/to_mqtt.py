@@ -49,6 +49,7 @@ class Message(NamedTuple):
     text: str
     unheard_since: float | None
     due: float  # 0 until it has been put off.
+    turn: int
 
 
 class Tally:
@@ -114,8 +115,10 @@ class Outbox:
             PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
             CREATE TABLE IF NOT EXISTS place(read, saved);
             CREATE TABLE IF NOT EXISTS waiting(
-                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, unheard_since, due, event, after);
-            CREATE INDEX IF NOT EXISTS by_turn ON waiting(kind, due);
+                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, unheard_since, due, event, after,
+                label, turn);
+            CREATE INDEX IF NOT EXISTS by_turn ON waiting(kind, due, turn);
+            CREATE INDEX IF NOT EXISTS by_source ON waiting(topic, label, turn) WHERE kind = 'alarms';
             CREATE INDEX IF NOT EXISTS by_event ON waiting(event);
             UPDATE waiting SET due = 0 WHERE due > 0;""")
         self.read: str | None
@@ -133,25 +136,36 @@ class Outbox:
         if kind == "readings" and event["data"] is None:
             self.passed = event["cursor"]
             return False
-        # By number, as a name could hold a topic's wildcards.
-        self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?)", (
-            kind, f"mine/{kind}/{event['device']}", message_of(event), event.get("event", event["id"]),
-            self.passed or self.read))
+        topic = f"mine/{kind}/{event['device']}"  # By number, as a name could hold a topic's wildcards.
+        self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?, ?, ?)", (
+            kind, topic, message_of(event), event.get("event", event["id"]), self.passed or self.read, event["label"],
+            self.turn_of(topic, event["label"]) if kind == "alarms" else 0))
         self.read, self.passed = event["cursor"], None
         return True
 
+    def turn_of(self, topic: str, label: str) -> int:
+        """Devices and their labels take turns, so that a stuck sensor holds up only its own alarms."""
+        of_device = "FROM waiting WHERE kind = 'alarms' AND topic = :topic"
+        return int(self.rows.execute(f"""
+            SELECT coalesce((SELECT max(turn) {of_device} AND label = :label) + 1,
+                            (SELECT count(*) FROM (SELECT DISTINCT label {of_device} LIMIT {MOST_IN_FLIGHT})))""",
+                                     {"topic": topic, "label": label}).fetchone()[0])
+
     def next(self, busy: set[int], most: int, most_but_alarms: int) -> list[Message]:
         """Alarms get the places first, and then some verdicts. No verdict passes an earlier word on its event."""
-        def some(kind: str, least: float, greatest: float) -> list[Message]:
-            return [Message(*row) for row in self.rows.execute("""
-                SELECT number, kind, topic, text, unheard_since, due FROM waiting AS this
-                WHERE kind = ? AND due BETWEEN ? AND ?
+        def some(kind: str, when: str, order: str) -> list[Message]:
+            return [Message(*row) for row in self.rows.execute(f"""
+                SELECT number, kind, topic, text, unheard_since, due, turn FROM waiting AS this
+                WHERE kind = :kind AND {when}
                 AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
-                ORDER BY due, number LIMIT ?""", (kind, least, greatest, most + len(busy))) if row[0] not in busy]
+                ORDER BY {order}, number LIMIT :most""", {"kind": kind, "now": now, "most": most + len(busy)})
+                if row[0] not in busy]
         now, found = time.monotonic(), []
         for kind in KINDS if most_but_alarms else KINDS[:1]:
-            found += some(kind, 0, 0) + (some(kind, 1e-9, now) if now >= self.rests_until[kind] else [])
-        found.sort(key=lambda each: (KINDS.index(each.kind), 0 if each.kind == "alarms" else each.number))
+            found += some(kind, "due = 0", "turn")
+            if now >= self.rests_until[kind]:
+                found += some(kind, "due > 0 AND due <= :now", "turn, due" if kind == "alarms" else "due, turn")
+        found.sort(key=lambda each: (KINDS.index(each.kind), each.turn if each.kind == "alarms" else each.number))
         self.verdicts_paid_at = max(self.verdicts_paid_at, now - MOST_IN_FLIGHT / VERDICTS_AHEAD)
         ahead = int((now - self.verdicts_paid_at) * VERDICTS_AHEAD)
         behind = {each.number for each in [each for each in found if each.kind == "doubts"][ahead:]}

@@ -71,8 +71,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A consumer that polled with a cursor of 0.7 missed `cleared`](library/an-old-cursor-missed-cleared.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
+- [A restarted MQTT bridge read all plain stamps again](library/the-bridge-read-plain-stamps-again.md)
+- [A revocation stopped the MQTT bridge's readings](library/verdicts-stopped-the-bridges-readings.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
+- [A stuck sensor held up the MQTT bridge's alarms](library/a-stuck-sensor-held-up-the-bridges-alarms.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
 - [Consumers of `events` missed doubts, and their alarms waited for others'](library/consumers-missed-doubts.md)
 - [L1: files of equal content shared one stamp](library/l1-batch-shares-a-stamp.md)
@@ -118,11 +121,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L501: A follower of 0.5 stalls after an upgrade](library/l501-old-follower-stalls.md)
 - [L503: A refilled archive still tells of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
 - [O391: A capture is wider after a restart](library/o391-capture-after-a-restart.md)
+- [One unheard topic starved the MQTT bridge's retries](library/one-topic-starved-the-bridges-retries.md)
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
 - [Python printed a range that missed UTC, and four smaller slips](library/five-slips-of-the-clients.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
 - [R2002: The MQTT bridge flooded its broker's queue](library/r2002-the-bridge-flooded-its-broker.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
+- [The MQTT bridge fell ever further behind a mirror on a timer](library/the-bridge-fell-behind-a-mirror-on-a-timer.md)
 - [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
@@ -160,6 +165,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A gateway that could not archive showed no alarm](operating/a-failed-archive-hid-alarms.md)
 - [A gateway was never relieved again](operating/relief-stopped-for-good.md)
 - [A gateway with a new key got no alarm from beyond a fall](operating/a-new-gateway-key-parted-the-cable.md)
+- [A hung archive read as healthy for 37 s](operating/a-hung-archive-read-as-healthy.md)
 - [A killed `segments retire` left a shelf that was refused](operating/a-killed-retire-spoils-its-shelf.md)
 - [A list undid a move that only a merged branch had made](operating/a-list-undid-a-move-after-a-fork.md)
 - [A merge revives a revoked key, or shuts a live one out](operating/merge-revives-a-revoked-key.md)
@@ -174,6 +180,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A refill rang old alarms, and pushed out a new one](operating/old-alarms-rang-again.md)
 - [A renumbered gateway refused its own archive](operating/renumbered-gateway-refused-its-archive.md)
 - [A restart within one round was called a clone](operating/a-restart-was-called-a-clone.md)
+- [A retried alarm was shown as prompt](operating/a-retried-alarm-was-shown-as-prompt.md)
 - [A slow mirror was cut off, and a hung outlet hung its daemon](operating/outlet-and-slow-disks.md)
 - [A spreadsheet's edit was ignored, and an unedited cell obeyed](operating/list-edits-were-misjudged.md)
 - [A stranger kept gateways apart, or drew their cable to itself](operating/stranger-on-the-cable.md)
@@ -207,6 +214,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [H450: A copy of the authority's key could replace the spare](operating/h450-thief-replaces-the-spare.md)
 - [Holes in the new guards on disks and eras](operating/holes-in-the-new-guards.md)
 - [In a crowd, a dead device was only late](operating/dead-in-a-crowd-was-late.md)
+- [Labels covered devices on the map](operating/labels-covered-devices.md)
 - [Naming two zones narrowed a GO to neither](operating/two-zones-narrowed-a-go.md)
 - [O1: GO for a blast that must not be](operating/o1-false-go.md)
 - [O2: Sound devices are called dead or cut off](operating/o2-sound-devices-called-dead.md)
