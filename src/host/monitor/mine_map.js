@@ -90,8 +90,8 @@ class MineMap {
     this.picked = -1;
     /** @type {DOMRect[]} */
     this.labels = [];
-    /** @type {DOMRect[]} Those that are words, and lie on devices. */
-    this.intruders = [];
+    /** @type {DOMRect[]} Those of them that are words. */
+    this.words = [];
     /** @type {{box: DOMRect, weight: number}[]} Of the devices in sight. */
     this.marks = [];
     /** @type {WeakSet<Point>} The spots that have had their chance of one. */
@@ -229,7 +229,7 @@ class MineMap {
     pen.scale(ratio, ratio);
     pen.font = '600 12px system-ui, sans-serif';
     pen.lineJoin = 'round';
-    [this.labels, this.intruders] = [[], []];
+    [this.labels, this.words] = [[], []];
     this.fit();
     const visible = mine.devices.filter((each) => this.seen(each.device));
     const dot = Math.min(Math.max(Math.sqrt(this.size[0] * this.size[1] / visible.length) / 7, 0.7), 5);
@@ -310,6 +310,9 @@ class MineMap {
       const box = new DOMRect(spot[0] - radius, spot[1] - radius, 2 * radius, 2 * radius);
       return [{box, weight: size > 1 ? 100 : 1}];
     }));
+    for (const spot of this.alarms.map((each) => this.seen(each.device))) {
+      if (spot) this.marks.push({box: new DOMRect(spot[0] - 15, spot[1] - 15, 30, 30), weight: 10000});
+    }
   }
 
   /** @param {number} dot */
@@ -324,7 +327,7 @@ class MineMap {
   uncover(dot) {
     const {pen} = this;
     const words = new Path2D();
-    for (const box of this.intruders) words.rect(box.x, box.y - 2, box.width, box.height + 4);
+    for (const box of this.words) words.rect(box.x - 1, box.y - 3, box.width + 2, box.height + 6);
     pen.save();
     pen.clip(words);
     this.drawDevices(dot);
@@ -429,7 +432,7 @@ class MineMap {
                        .sort((a, b) => a.under - b.under);
     if (!best || (best.under && !must)) return;
     labels.push(best.box);
-    if (best.under) this.intruders.push(best.box);
+    this.words.push(best.box);
     [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [colour, '#fff', 4];
     pen.strokeText(text, best.box.left + 2, best.box.bottom - 3);
     pen.fillText(text, best.box.left + 2, best.box.bottom - 3);
