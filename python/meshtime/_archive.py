@@ -15,7 +15,7 @@ from ._verify import program
 
 Row = dict[str, Any]
 _COUNTS = {"row", "device", "era", "witnesses"}
-_FLAGS = {"reconciled", "could_be_first", "in_doubt", "order_witnessed", "issuers_word", "urgent"}
+_FLAGS = {"reconciled", "could_be_first", "in_doubt", "order_witnessed", "issuers_word", "urgent", "no_later_than"}
 _TEXTS = {"label", "name", "place", "caution"}
 
 
