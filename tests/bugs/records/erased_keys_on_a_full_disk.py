@@ -1,4 +1,7 @@
-"""Once the retry keys of erased stamps fill a small disk, it forgets the oldest, and keeps the latest 4,096."""
+"""Once the retry keys of erased stamps fill a small disk, it forgets the oldest, and keeps the latest 4,096.
+
+A retry of one that it has forgotten is marked.
+"""
 
 import re
 from pathlib import Path
@@ -35,7 +38,11 @@ def case(folder: Path) -> None:
     for first in range(0, STAMPS, BATCH):
         eventually(90, lambda: stamp_and_erase(events[first:first + BATCH]), f"{first} keys left no room for stamps")
         require_the_latest(f"after {len(ids)} stamps")
+    [again] = mine.client(0).stamp_all(events[1:2])
+    require(isinstance(again, meshtime.Stamp) and again.may_be_retry, f"a forgotten key is not marked: {again!r}")
     mine.stop(0)
     mine.start(0)
     require_the_latest("after a restart")
-    assert not isinstance(mine.client(0).stamp_all(events[:1])[0], meshtime.Archived), "the keys never filled the disk"
+    [again] = mine.client(0).stamp_all(events[:1])
+    assert not isinstance(again, meshtime.Archived), "the keys never filled the disk"
+    require(isinstance(again, meshtime.Stamp) and again.may_be_retry, f"a forgotten key is not marked: {again!r}")

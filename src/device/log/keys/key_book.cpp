@@ -60,7 +60,15 @@ std::uint64_t KeyBook::most_kept() const {
   return std::clamp(*capacity / 6 / size_of_a_key(), kFewestKeysKept, kKeysKept);
 }
 
+bool KeyBook::may_be_retried(const StampId& id) const {
+  return id.log.boot == context_.boot() ? id.seq >= old_end_ : context_.now < Uptime{kRetriesWithin};
+}
+
 void KeyBook::run() {
+  if (context_.now - dated_at_ >= kRetriesWithin) {
+    dated_at_ = context_.now;
+    old_end_ = std::exchange(dated_end_, store_.state({context_.self(), context_.boot()}).end);
+  }
   if (busy_ || stage_ == Stage::unopened) return;
   // Rows that are held up cannot be counted, and may need the room of old keys.
   const bool held_up = stage_ == Stage::recount && !context_.disk.blockage().empty();
@@ -183,8 +191,10 @@ void KeyBook::forget_oldest(const TallyPtr& tally, std::uint64_t kept) {
       const std::optional<Age> age = tally->age_of(row, store_);
       if (!age || *age > newest_going) continue;
       keys.push_back(row.key);
+      const std::optional<StampId> id = decode_retry(row.value);
+      if (id && may_be_retried(*id)) forgetful_until_ = context_.now + kRetriesWithin;
       // No log counts a key that came back without its entry.
-      ++going[decode_retry(row.value).value_or(StampId{}).log];
+      ++going[id.value_or(StampId{}).log];
     }
     if (keys.empty()) return;
     context_.disk.write_alone(std::move(keys), {}, [this, going](DiskResult& result) {

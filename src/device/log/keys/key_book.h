@@ -15,6 +15,8 @@ class KeyBook {
   /// room that it has had, and no fewer than the second number.
   static constexpr std::uint64_t kKeysKept = 65'536;
   static constexpr std::uint64_t kFewestKeysKept = 4096;
+  /// Clients repeat a request until it is answered, so retries come this soon after a try or its loss.
+  static constexpr Nanos kRetriesWithin = 3600 * kSecond;
 
   KeyBook(Context& context, LogStore& store) : context_(context), store_(store) {}
 
@@ -25,6 +27,8 @@ class KeyBook {
   /// Each key of an entry on the disk has its row.
   [[nodiscard]] bool is_whole() const { return stage_ == Stage::whole; }
   void note_erased(const LogId& log, Seq entries);
+  /// Until when a retry may come whose key it has had to forget.
+  [[nodiscard]] Uptime forgetful_until() const { return forgetful_until_; }
   void run();
   [[nodiscard]] Deadline next_timer() const { return busy_ ? Deadline() : due_; }
 
@@ -57,6 +61,7 @@ class KeyBook {
   void rewrite_next();
   [[nodiscard]] std::uint64_t most_kept() const;
   void forget_oldest(const TallyPtr& tally, std::uint64_t kept);
+  [[nodiscard]] bool may_be_retried(const StampId& id) const;
   void go_on(Stage stage, Nanos after);
 
   Context& context_;
@@ -69,6 +74,11 @@ class KeyBook {
   std::vector<Place> short_;  ///< Of rows, from these places on.
   Uptime sweep_at_;
   std::uint64_t erased_keys_ = 0;  ///< At most.
+  /// Where this start's log ended at `dated_at_`, and at least `kRetriesWithin` before that.
+  Seq dated_end_ = 0;
+  Seq old_end_ = 0;
+  Uptime dated_at_;
+  Uptime forgetful_until_;
 };
 
 }  // namespace meshtime

@@ -61,6 +61,7 @@ bool TryFinder::has_just_missed_some() const {
 
 void TryFinder::keep_forgetful_row() {
   if (!opened_) return;
+  forgetful_until_ = std::max(forgetful_until_, keys_.forgetful_until());
   if (catch_up_.has_forgotten() && !std::exchange(loss_noted_, true)) note_loss();
   if (has_just_missed_some()) {
     has_heeded_ = true;
@@ -83,9 +84,9 @@ void TryFinder::keep_forgetful_row() {
 }
 
 bool TryFinder::may_have_missed() const {
-  if (!opened_ || context_.now < forgetful_until_ || (catch_up_.has_forgotten() && !loss_noted_) ||
-      has_just_missed_some() || !keys_.is_whole() || store_.is_rereading() || !store_.lists_all() ||
-      !context_.disk.read_failure().empty())
+  if (!opened_ || context_.now < std::max(forgetful_until_, keys_.forgetful_until()) ||
+      (catch_up_.has_forgotten() && !loss_noted_) || has_just_missed_some() || !keys_.is_whole() ||
+      store_.is_rereading() || !store_.lists_all() || !context_.disk.read_failure().empty())
     return true;
   if (catch_up_.is_first_start() && catch_up_.has_asked_any()) return false;
   // No disk can tell by itself that it is old, and a vehicle never meets all its holders again.

@@ -26,8 +26,7 @@ class TryFinder {
  public:
   /// With no try, `unsure` says that one may exist all the same.
   using Found = std::function<void(const std::optional<EarlierTry>&, bool unsure)>;
-  /// Clients repeat a request until it is answered, so retries come this soon after a loss.
-  static constexpr Nanos kRetriesWithin = 3600 * kSecond;
+  static constexpr Nanos kRetriesWithin = KeyBook::kRetriesWithin;
 
   TryFinder(Context& context, LogStore& store, KeyBook& keys, Restorer& restorer, const CatchUp& catch_up)
       : context_(context), store_(store), keys_(keys), restorer_(restorer), catch_up_(catch_up) {}
