@@ -3,16 +3,21 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "common/base/codec.h"
 #include "common/base/error.h"
+#include "common/base/wide.h"
+#include "host/ipc/span_ends.h"
 
 namespace meshtime::client {
 namespace {
 
 /// Leaves most of the daemon's room for pending stamps to other clients.
 constexpr std::size_t kWindow = ipc::kMaxPending / 4;
+/// The ends of a longer one stay in their places, as no stamp may follow a much later one.
+constexpr Nanos kLongestSpan = kSecond;
 constexpr auto kReconnectPause = std::chrono::milliseconds(20);
 
 ipc::RequestBody body_of(ipc::Stamp request) {
@@ -22,6 +27,28 @@ ipc::RequestBody body_of(ipc::Stamp request) {
   ipc::StampUnderTwoKeys both;
   for (ipc::Event& event : request.events) both.events.push_back({std::move(event)});
   return both;
+}
+
+bool is_near(Counter one, Counter other) {
+  return Wide{std::max(one, other).ns} - std::min(one, other).ns <= kLongestSpan;
+}
+
+/// By the place of each span's earlier event in the batch, that of its other.
+std::map<std::size_t, std::size_t> spans_among(std::span<const ipc::Event> events) {
+  std::map<std::pair<Digest, std::optional<Bytes>>, std::vector<std::size_t>> by_file;
+  for (std::size_t place = 0; place < events.size() && events.size() > ipc::kMaxBatch; ++place) {
+    if (const ipc::Event& event = events[place]; event.at && !event.at_call)
+      by_file[{event.data ? Digest{} : event.digest, event.data}].push_back(place);
+  }
+  std::map<std::size_t, std::size_t> spans;
+  for (const auto& [file, places] : by_file) {
+    const ipc::Event& first = events[places.front()];
+    const ipc::Event& last = events[places.back()];
+    if (places.size() == 2 && ipc::are_ends_of_a_span(first, last) && first.urgent == last.urgent &&
+        is_near(first.at.value().counter, last.at.value().counter))
+      spans.emplace(places.front(), places.back());
+  }
+  return spans;
 }
 
 class Batch {
@@ -91,10 +118,24 @@ class Batch {
   void send_some(ipc::Connection& connection) {
     ipc::Stamp request;
     std::vector<std::size_t> places;
-    for (; !to_send_.empty() && places.size() < ipc::kMaxBatch; to_send_.pop_front()) {
-      places.push_back(to_send_.front());
-      request.events.push_back(events_[places.back()]);
-      outcomes_[places.back()].fate = Fate::unknown;
+    // The daemon knows a span only by having both its ends in one request.
+    std::set<std::size_t> other_ends;
+    for (; !to_send_.empty(); to_send_.pop_front()) {
+      const auto span = spans_.find(to_send_.front());
+      const std::size_t more = other_ends.contains(to_send_.front()) ? 0 : span != spans_.end() ? 2 : 1;
+      if (places.size() + other_ends.size() + more > ipc::kMaxBatch) break;
+      other_ends.erase(places.emplace_back(to_send_.front()));
+      if (span != spans_.end()) other_ends.insert(span->second);
+    }
+    for (const std::size_t place : other_ends) {
+      if (const auto waiting = std::ranges::find(to_send_, place); waiting != to_send_.end()) {
+        to_send_.erase(waiting);
+        places.push_back(place);
+      }
+    }
+    for (const std::size_t place : places) {
+      request.events.push_back(events_[place]);
+      outcomes_[place].fate = Fate::unknown;
     }
     in_flight_ += places.size();
     requests_[connection.send(body_of(std::move(request)))] = std::move(places);
@@ -123,6 +164,7 @@ class Batch {
   }
 
   std::span<const ipc::Event> events_;
+  std::map<std::size_t, std::size_t> spans_ = spans_among(events_);
   std::vector<Outcome> outcomes_;
   std::deque<std::size_t> to_send_;
   std::map<std::uint64_t, std::vector<std::size_t>> requests_;  ///< By tag, the places of their events.

@@ -46,6 +46,7 @@ struct StampRequest {
   std::shared_ptr<const std::pair<Answer, Evidence>> recalled;
   bool at_call =
       false;  ///< The caller named no instant, so `at` is only when it asked, perhaps not for the first time.
+  bool ends_a_span = false;  ///< It came with another request for the same file, at another instant.
 };
 
 /// The outcome of `stamp` or `get`.

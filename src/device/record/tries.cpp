@@ -1,6 +1,7 @@
 #include "device/record/tries.h"
 
 #include "common/base/codec.h"
+#include "device/record/marks.h"
 
 namespace meshtime {
 namespace {
@@ -56,18 +57,11 @@ std::optional<EarlierCapture> capture_of(const Entry& entry, std::size_t index) 
 }
 
 void note_possible_retries(Entry& entry, std::uint64_t indexes) {
-  static_assert(kMaxStamps <= 64);
-  if (indexes == 0) return;
-  Bytes body;
-  for (; indexes != 0; indexes >>= 8U) body.push_back(static_cast<std::uint8_t>(indexes));
-  entry.notes.push_back({NoteKind::may_be_retries, std::move(body)});
+  mark_stamps(entry, NoteKind::may_be_retries, indexes);
 }
 
 bool may_be_a_retry(const Entry& entry, std::size_t index) {
-  return std::ranges::any_of(entry.notes, [&](const Note& note) {
-    return note.kind == NoteKind::may_be_retries && index / 8 < note.body.size() &&
-           (note.body[index / 8] & (1U << index % 8)) != 0;
-  });
+  return is_marked(entry, NoteKind::may_be_retries, index);
 }
 
 std::vector<KeyedStamp> keyed_stamps(const Entry& entry) {

@@ -10,6 +10,7 @@
 #include "common/base/invariant.h"
 #include "device/roster/signed_roster.h"
 #include "host/daemon/record_warnings.h"
+#include "host/ipc/span_ends.h"
 
 namespace meshtime {
 namespace {
@@ -111,6 +112,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
     const bool is_captured = event.at && (!event.at_call || event.at->boot == device_.boot());
     const ipc::Captured at = is_captured ? *event.at : ipc::Captured{arrived_, device_.boot()};
     const auto recalled = recall(at, PastReadings::Use::record);
+    const auto is_other_end = [&](const ipc::Event& each) { return ipc::are_ends_of_a_span(event, each); };
     platform_.on_call();
     device_.stamp({.ticket = *ticket,
                    .digest = event.digest,
@@ -122,7 +124,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .data = event.data,
                    .urgent = event.urgent,
                    .recalled = recalled ? std::make_shared<std::pair<Answer, Evidence>>(*recalled) : nullptr,
-                   .at_call = !event.at || event.at_call},
+                   .at_call = !event.at || event.at_call,
+                   .ends_a_span = std::ranges::any_of(request.events, is_other_end)},
                   now);
   }
 }
