@@ -2,7 +2,9 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "device/record/marks.h"
 #include "exhibits.h"
+#include "inquiry/judge/clean_stop.h"
 #include "inquiry/names.h"
 #include "output.h"
 
@@ -22,6 +24,21 @@ struct Shot {
 
 /// Times can be compared only on one of these.
 using Scale = std::pair<EraId, GroupId>;
+
+/// Whether the other end of a span may be missing from the `ids` of its shot.
+bool may_be_half(const VerifiedRecord& record, const std::set<std::string>& ids, const Exhibits& exhibits) {
+  const Entry& entry = record.entry;
+  if (ids.size() > 1) return false;
+  if (is_a_parted_end(entry, record.index)) return true;
+  // Releases up to 0.7 did not mark that.
+  if (entry.stamps.size() < kMaxStamps || exhibits.holds(entry.log, entry.seq + 1)) return false;
+  const Judge* judge = exhibits.archive_judge();
+  const auto ends_here = [&](const Finding& each) {
+    return each.log == entry.log && each.first == entry.seq + 1 && each.detail == kStoppedCleanly;
+  };
+  return judge == nullptr ||
+         std::ranges::none_of(judge->dossier(entry.log.device, false).findings(), ends_here);
+}
 
 std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& exhibits, MeshTime target) {
   const bool by_group = arguments.has("--group");
@@ -46,10 +63,8 @@ std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& ex
       shot.fault = "a stamp is in doubt";
     } else if (timed.timing.no_later_than) {
       shot.fault = "a stamp may be a retry, made after the shot";
-    } else if (shot.ids.size() == 1 && record.entry.stamps.size() == kMaxStamps &&
-               !exhibits.holds(record.entry.log, record.entry.seq + 1)) {
-      shot.fault =
-          "its batch may go on in the next entry: give the other end's record, or an archive with it";
+    } else if (may_be_half(record, shot.ids, exhibits)) {
+      shot.fault = "its batch may go on in another entry: give the other end's record, or an archive with it";
     } else if (!in_range(bounds)) {
       shot.fault = by_group ? "a stamp has no group interval" : "a stamp has no mine-wide interval";
     } else {

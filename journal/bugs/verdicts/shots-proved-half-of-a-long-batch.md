@@ -14,6 +14,6 @@ Found by a tester (a model) that was given [the first fix](shots-proved-half-a-s
 | Take every stamp of that file | A controller that fires twice with one file would prove neither shot |
 | Mark batches in the record | It changes the format, and helps no stored record |
 
-**What is left.** With no archive, the record of a second end that begins an entry looks like a shot of one stamp.
+**Since then.** A record [marks a parted end](shots-misjudges-where-a-batch-ends.md) after all, as nothing else shows a second end.
 
 **Test.** `host/shots_proves_half_a_span_of_a_long_batch.py`.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/wide.h"
+#include "inquiry/judge/clean_stop.h"
 #include "inquiry/order.h"
 #include "inquiry/selection.h"
 
@@ -145,7 +146,7 @@ Finding Tails::tail_of(BootId boot, const Start& start, MeshTime last_stamp) con
                .when = {from, std::max(from, end_of(start))}};
   const bool is_last = tail.when.latest == kAllTime.latest;
   if (start.has(SignedHead::Occasion::closing)) {
-    tail.detail = "it stopped cleanly here, and may have run again unseen";
+    tail.detail = kStoppedCleanly;
     if (!is_last || from >= last_stamp) tail.kind = FindingKind::past_head;
   } else if (start.has(SignedHead::Occasion::asked) && is_last) {
     tail.detail = "it was read this far while it ran, and may have stamped since";
