@@ -80,6 +80,12 @@ def _room(event: Event, version: int) -> tuple[Bounds, Bounds]:
     return Bounds(max(own.earliest, found.bounds.earliest), min(own.latest, found.bounds.latest)), found.bounds
 
 
+def is_printed_as_utc(event: Event, placed: Bounds, version: int) -> bool:
+    """From version 8, that goes by the row alone."""
+    shown, own = shown_bounds(event), _room(event, version)[1] if version > 7 else placed
+    return bool(shown and is_utc(event) and reach(sum(own) // 2, shown) // 2 <= reach(sum(own) // 2, own))
+
+
 def prints_hindsight(event: Event) -> bool:
     """In a bundle of version 0.7."""
     return event.hindsight is not None and _room(event, 7)[1] == event.hindsight.bounds

@@ -13,7 +13,7 @@ from .events import Event
 from .names import group_text
 from .order import AFTER, BEFORE, CANNOT_TELL, Comparison, compare, witnessed
 from .pairs import Pairs
-from .placed_times import is_utc, placed_times, prints_hindsight, reach, shown_bounds
+from .placed_times import is_printed_as_utc, is_utc, placed_times, prints_hindsight, reach, shown_bounds
 from .roster import Roster
 from .row_ends import RowEnds
 from .wire import Bounds, require
@@ -41,12 +41,12 @@ def _edges(earliest: str, latest: str, bounds: Bounds | None) -> dict[str, objec
     return {earliest: bounds and bounds.earliest, latest: bounds and bounds.latest}
 
 
-def _own_cells(event: Event, roster: Roster, zone: str, placed: Bounds | None) -> dict[str, object]:
+def _own_cells(event: Event, roster: Roster, zone: str, placed: Bounds | None, version: int) -> dict[str, object]:
     answer = event.answer
     shown, proven = shown_bounds(event), is_utc(event)
     if placed and shown:
         at = sum(placed) // 2
-        proven = proven and reach(at, shown) // 2 <= reach(at, placed)
+        proven = is_printed_as_utc(event, placed, version)
         half_width = max(reach(at, placed), reach(at, shown) * proven)
         shown = Bounds(at - half_width, at + half_width)
     return {"id": event.id, "device": event.issuer.device, "name": event.issuer_name,
@@ -107,7 +107,7 @@ class Timeline:
                  else [None] * len(events))
         for number, ((above, event), (_, gap, basis), placed) in enumerate(zip(neighbours, tightest, times), 1):
             cells: dict[str, object] = {"row": number}
-            cells |= _own_cells(event, roster, zone, placed) | _against(above, event, pairs)
+            cells |= _own_cells(event, roster, zone, placed, version) | _against(above, event, pairs)
             cells |= dict(zip(ORDER_COLUMNS, self._order_cells(self._places.get(number))))
             if version > 4:
                 cells |= _edges("with_trails_least_ns", "with_trails_most_ns",

@@ -143,10 +143,11 @@ void place_times(std::span<TimelineRow> rows, Edition edition) {
     if (!room || !shown) continue;
     const Nanos at = times[row];
     const Nanos own = reach(at, room->tightest);
-    // It is worth a somewhat wider range to be UTC.
-    const Nanos to_utc = reach(at, shown->bounds);
-    const bool utc = shown->utc && to_utc / 2 <= own;
-    rows[row].time = {at, utc ? std::max(own, to_utc) : own, utc};
+    // It is worth a somewhat wider range to be UTC. That goes by the row alone, so that no note takes it
+    // away.
+    const Nanos from = edition == Edition::current ? room->tightest.middle() : at;
+    const bool utc = shown->utc && reach(from, shown->bounds) / 2 <= reach(from, room->tightest);
+    rows[row].time = {at, utc ? std::max(own, reach(at, shown->bounds)) : own, utc};
   }
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <ctime>
+#include <set>
 
 #include "common/base/random.h"
 #include "inquiry/timeline/placed_times.h"
@@ -74,6 +75,23 @@ TEST(Timeline, NoTimeContradictsAProvenOrderAndEachHoldsItsOwnInterval) {
     }
   }
   EXPECT_GT(moved, 100) << "the middles must contradict some orders";
+}
+
+TEST(Timeline, NoRowLosesUtcWhenNotesNarrowTheBoundsOnTrueTime) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Random random(seed);
+    std::vector<Event> events = drawn_events(random);
+    std::set<StampId> had_utc;
+    for (const TimelineRow& row : arrange(events)) {
+      if (row.time.value_or(PlacedTime{}).utc) had_utc.insert(row.event.id);
+    }
+    for (Event& event : events) {
+      if (auto& truth = event.timing.answer.true_interval; truth && random.below(2) == 0)
+        truth->earliest = truth->middle();
+    }
+    for (const TimelineRow& row : arrange(events))
+      ASSERT_TRUE(row.time.value_or(PlacedTime{}).utc || !had_utc.contains(row.event.id)) << seed;
+  }
 }
 
 TEST(Timeline, NoLiarTurnsTheOrderOfTwoSoundRowsAndNoneThatCompareGivesIsLost) {
