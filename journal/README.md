@@ -159,6 +159,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [The same cost at any age](archive/cost-at-any-age.md) | With 22 million stamps every goal is met, but a question still costs a little for each segment. | Stands. |
 | [The stream gives the timeline's verdicts](archive/one-verdict-for-every-reader.md) | `events` now asks the class that `timeline` asks, for each line's name, caution and doubt, and tells of later doubts by default. A follower still hands over a new event without waiting for the archive to be judged. | Stands, but [what a consumer was told is now one state](archive/what-a-consumer-was-told.md). |
 | [What a consumer was told is one state, which its cursor names](archive/what-a-consumer-was-told.md) | `events` judges whatever may have changed as it would a new event, and compares that with one set of what the consumer was told. The cursor's sum names that set, through a file that all consumers share. | Stands. |
+| [What a mended archive is owed](archive/what-a-mended-archive-is-owed.md) | A loss makes every source so far owed, in the archive's own list, until it is read again or a backup stands for it. That keeps a doubt through mending and collecting, and ends it after a restore. | Stands. |
 | [What clears an unread source](archive/decision-unread-parts.md) | A failed reading stayed a fault until the archive held all that it might have missed. | Replaced by [signed heads](archive/signed-heads.md). |
 | [Where a counter carries time](archive/decision-unbroken-counters.md) | A counter carries time only along stretches in which neighbours are shown to have watched it. | Stands. |
 | [Whole commits in the open file](archive/whole-commits.md) | The open file is a log that is only appended to, so no reader or copier meets half a commit. | Stands. |

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from .entry import Entry, read_entry, read_envelope
-from .manifest import ALL_TIME, DOUBTS, KINDS, Finding, Manifest
+from .manifest import ALL_TIME, DOUBTS, KINDS, LOSSES, WHOLE_ARCHIVE, Finding, Manifest
 from .receipts import read_receipt
 from .roster import Roster
 from .store import Store
@@ -13,6 +13,7 @@ ACCUSATION = 1
 FLAG_DELAY, REACH = 60 * SECOND, 80 * SECOND
 LAST_STAMPS = ("its device may have stopped before neighbours could check its clock again (nothing here shows yet that "
                "it ran on), so it can have been as late as they first saw it")
+LOST_JOURNAL = "the archive was damaged, and lacks part of the journal of device "
 FORGED = "the excerpt has a finding with no evidence, which no root covers"
 
 
@@ -38,8 +39,24 @@ def _is_of_last_stamps(finding: Finding) -> bool:
     return (finding.kind, finding.detail) == ("unwitnessed", LAST_STAMPS)
 
 
+def is_of_a_lost_journal(finding: Finding) -> bool:
+    """Its first place is then the device."""
+    return ((*finding[:3], finding.kind, finding.detail)
+            == (WHOLE_ARCHIVE, 0, False, "spoilt copy", f"{LOST_JOURNAL}{finding.first}"))
+
+
+def _shows_the_loss(manifest: Manifest, finding: Finding) -> bool:
+    """Version 0.7 sealed the damage and what that cost a journal, but not that an excerpt must heed them."""
+    is_mended = any((each.device, each.kind) == (WHOLE_ARCHIVE, "unread") for each in manifest.findings)
+    return any(each.device == finding.first and each.kind in (LOSSES if is_mended else ["damaged"])
+               and (each.journal or not each.boot) and each.when.earliest <= finding.when.earliest
+               for each in manifest.findings)
+
+
 def may_lie_beside(manifest: Manifest, finding: Finding) -> bool:
     """Only what the manifest's writer did not look for, and no caution that would be shown in place of a sealed one."""
+    if is_of_a_lost_journal(finding):
+        return _shows_the_loss(manifest, finding)
     if not _is_of_last_stamps(finding):
         return manifest.version == 1 and finding.kind in KINDS
     return manifest.version < 4 and not any(
@@ -50,7 +67,7 @@ def may_lie_beside(manifest: Manifest, finding: Finding) -> bool:
 def is_borne_out(finding: Finding, store: Store, roster: Roster) -> bool:
     """For a root of version 1. Raises Refused if it is not, and would change the order of events."""
     if finding.kind not in DOUBTS:
-        return _is_of_last_stamps(finding)
+        return _is_of_last_stamps(finding) or is_of_a_lost_journal(finding)
     if finding.kind == "disputed" and roster.devices[finding.device].revoked:
         return True
     entries = [read_entry(read_envelope(record)[2]) for _, record in store.records]

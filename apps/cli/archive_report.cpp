@@ -116,7 +116,9 @@ int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, b
     } else {
       if (!quietly) warn(finding_line(finding, roster));
       // An archive may be of only some gateways. But one that it has, it must have for all of the span.
-      if (finding.kind != FindingKind::missing_gateway || finding.when != kAllTime) code = kNo;
+      if (finding.kind != FindingKind::missing_gateway || finding.when != kAllTime ||
+          finding.detail.ends_with(kRunsOn))
+        code = kNo;
     }
   }
   if (!unseen.empty() && !quietly) warn(describe_unseen(unseen.size()));

@@ -84,7 +84,8 @@ class Follower {
       return false;
     require_same_entry(batch);
     if (batch.end == position_.after) return false;
-    if (batch.skipped > 0) {
+    // What the archive has got back comes later.
+    if (batch.skipped > 0 && (batch.skipped != batch.mended || !revisions_.is_refilled())) {
       warn(fmt::format("{} items after {} are retired, lost or unreadable, and their events are left out",
                        batch.skipped, to_string(position_)));
       is_whole_ = false;

@@ -116,10 +116,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L81: A file that is in no log is told that it is signed](library/l81-twin-is-told-of-anothers-doubt.md)
 - [L82: `--out` takes a batch's freed stamp for its own](library/l82-a-freed-stamp-is-taken-for-a-lone-files.md)
 - [L501: A follower of 0.5 stalls after an upgrade](library/l501-old-follower-stalls.md)
-- [L503: A refilled archive still tells of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
+- [L503: A refilled archive still told of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
 - [O391: A capture is wider after a restart](library/o391-capture-after-a-restart.md)
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
 - [Python printed a range that missed UTC, and four smaller slips](library/five-slips-of-the-clients.md)
+- [Python took every row for a possible retry](library/python-took-every-row-for-a-retry.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
 - [R2002: The MQTT bridge flooded its broker's queue](library/r2002-the-bridge-flooded-its-broker.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
@@ -327,6 +328,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A restart forgot the doubt of a survey](records/restart-forgets-a-doubt.md)
 - [A restore or a late mount under a running mirror left a hole](records/restore-under-a-running-mirror.md)
 - [A retry of a lost stamp was called archived](records/retry-of-a-lost-stamp-is-called-archived.md)
+- [A retry whose key was forgotten had no mark](records/forgotten-key-had-no-mark.md)
 - [A revoked key emptied a gateway's archive](records/revoked-key-emptied-a-gateway.md)
 - [A salvage left no room to erase](records/salvage-leaves-no-room-to-erase.md)
 - [A scratch mirror with the mine's key emptied a gateway](records/scratch-mirror-with-the-same-key.md)
@@ -903,8 +905,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V601: A bundle between a retired try and its retry fails](verdicts/v601-bundle-between-two-tries.md)
 - [V702: An index of 0.5 hid a retry's first try](verdicts/v702-old-index-of-tries.md)
 - [V1301: Retries were stamped again beside their holders](verdicts/v1301-retries-beside-their-holders.md)
-- [V2090: A seal that 0.7 made of a damaged archive is passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
-- [V2091 and V2092: `shots` misjudges where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
+- [V2083: Mending or collecting an archive ended the doubt that its damage cast](verdicts/mending-ended-a-doubt.md)
+- [V2090: A seal that 0.7 made of a damaged archive was passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
+- [V2091 and V2092: `shots` misjudged where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
 - [`--around` a retry missed its event](verdicts/around-a-retry-misses-the-event.md)
 - [`--around` missed what followed a new era](verdicts/around-a-stamp-misses-the-next-era.md)
 - [`--within-m` and `--place` dropped sensors that were there](verdicts/nearby-sensor-is-left-out.md)
@@ -919,4 +922,5 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`shots` proved half a span](verdicts/shots-proved-half-a-span.md)
 - [`shots` proved half a span of a long batch](verdicts/shots-proved-half-of-a-long-batch.md)
 - [`timeline --json` never said what was missing](verdicts/json-timeline-hides-what-is-missing.md)
+- [`timeline` exited 0 though a replaced gateway's old unit was never read](verdicts/unread-old-unit-passed-a-timeline.md)
 - [`verify` and `compare` were silent about an archive's damage](verdicts/damage-hid-an-accusation.md)

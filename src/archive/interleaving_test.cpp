@@ -193,7 +193,8 @@ class History {
   /// Both as it is found, and once a writer has taken it up.
   static Order expect_whole(const fs::path& image, const Keys& confirmed, const Order& seen,
                             bool mimics_rot = false) {
-    Store later(image, {.on_loss = [&](const std::string& what) { EXPECT_TRUE(mimics_rot) << what; }});
+    Store later(image,
+                {.on_loss = [&](const std::string& what, const auto&) { EXPECT_TRUE(mimics_rot) << what; }});
     Order order;
     for (const bool is_taken_up : {false, true}) {
       if (is_taken_up) later.add({});

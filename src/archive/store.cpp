@@ -254,7 +254,8 @@ SnapshotPtr Store::writable() {
   if (open != nullptr && open->condition.takes_more() && open->condition.bytes < options_.open_bytes &&
       (open->condition.file_bytes < 2 * options_.open_bytes || open->condition.bytes == 0))
     return now;
-  if (open == nullptr) std::ranges::for_each(now->losses(), options_.on_loss);
+  for (const std::string& loss : open == nullptr ? now->losses() : std::vector<std::string>())
+    options_.on_loss(loss, any_journal());
   now = begin_file(*now);
   if (now->newest() == nullptr)
     throw std::runtime_error(folder_.string() + " was changed by another program");

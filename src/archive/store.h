@@ -13,6 +13,9 @@ inline constexpr const char* kAddingLock = "adding.lock";
 /// the limit, as an outlet opens the archive for each of its mirrors.
 std::size_t most_kept_open();
 
+/// For a loss of which no list tells.
+inline RangeSet any_journal() { return {0, kMaxDevices}; }
+
 /// Any number of programs may read a folder and add to it at once. It checks no signature. Safe from any
 /// thread. Calls throw std::runtime_error, and may be cut short anywhere at no cost.
 class Store {
@@ -23,8 +26,9 @@ class Store {
     std::chrono::milliseconds patience = std::chrono::minutes(1);
     /// Every reader keeps the open file in memory.
     std::uint64_t open_bytes = 8 << 20;
-    /// Told of each loss, before the signs of it are mended away.
-    std::function<void(const std::string&)> on_loss = [](const std::string&) {};
+    /// Told of each loss, before the signs of it are mended away, and of the devices whose journals it may
+    /// have cost.
+    std::function<void(const std::string&, const RangeSet&)> on_loss = [](const auto&, const auto&) {};
     /// Called before it begins an open file, which version 0.5 would take for a damaged one. It may throw.
     std::function<void()> before_new_file = [] {};
   };

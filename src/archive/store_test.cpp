@@ -84,7 +84,7 @@ class ArchiveStore : public testing::Test {
   /// A reader finds all that was confirmed, in the order that it was seen in, and a writer goes on from
   /// there.
   void expect_whole(const fs::path& image, const std::vector<std::string>& seen) const {
-    Store later(image, {.on_loss = [](const std::string& what) { ADD_FAILURE() << what; }});
+    Store later(image, {.on_loss = [](const std::string& what, const auto&) { ADD_FAILURE() << what; }});
     for (int pass = 0; pass < 2; ++pass) {
       const SnapshotPtr now = later.snapshot();
       ASSERT_TRUE(std::ranges::includes(rows_in(now), confirmed, {}, &MemoryRows::value_type::first,
@@ -106,8 +106,9 @@ class ArchiveStore : public testing::Test {
   TestFolder folder;
   fs::path path = folder.path / "segments";
   std::vector<std::string> losses;
-  Store store{path,
-              {.open_bytes = 40'000, .on_loss = [this](const std::string& what) { losses.push_back(what); }}};
+  Store store{path, {.open_bytes = 40'000, .on_loss = [this](const std::string& what, const auto&) {
+                       losses.push_back(what);
+                     }}};
   Random random{1};
   MemoryRows confirmed;
 };

@@ -109,6 +109,23 @@ Items what_it_had(const Segment& segment, const Segment& left) {
   return had;
 }
 
+/// The devices of whose journals its list may have had more than is left.
+RangeSet journals_lost(const Segment& segment, const Segment& left) {
+  RangeSet devices = segment.cover().devices.empty() ? any_journal() : RangeSet();
+  for (const auto& [first, end] : segment.cover().devices.ranges()) {
+    for (auto device = static_cast<DeviceId>(first); device < end; ++device) {
+      const auto is_lost = [now = left.listing(device)](const Run& run) {
+        return !run.held.empty() && log_in(run.first_key).stream == Stream::journal &&
+               std::ranges::count(*now, run) == 0;
+      };
+      if (const auto listed = segment.as_listed(device);
+          listed->empty() || std::ranges::any_of(*listed, is_lost))
+        devices.add({device, Seq{device} + 1});
+    }
+  }
+  return devices;
+}
+
 }  // namespace
 
 void Upkeep::set_aside(const fs::path& file) const {
@@ -123,7 +140,7 @@ void Upkeep::set_aside(const fs::path& file) const {
 void Upkeep::close(const Snapshot::Open& open) {
   const fs::path& path = open.file->path();
   if (open.condition.damaged) {
-    store_.options().on_loss(fmt::format("its file {} was damaged", path.filename().string()));
+    store_.options().on_loss(fmt::format("its file {} was damaged", path.filename().string()), any_journal());
     set_aside(path);
   }
   const Source source = source_of(open.file);
@@ -175,7 +192,8 @@ void Upkeep::rebuild(const Snapshot& now, const Segments& parts, bool mending,
     }
     const auto left = salvaged(*part, copies.emplace_back(store_.folder() / "salvage").path());
     store_.options().on_loss(
-        fmt::format("its file {}{} was damaged or gone", part->name().text(), kDataEnding));
+        fmt::format("its file {}{} was damaged or gone", part->name().text(), kDataEnding),
+        journals_lost(*part, *left));
     set_aside(part->file(kDataEnding));
     sources.push_back(source_of(left));
     sources.push_back(source_of(what_it_had(*part, *left)));
@@ -308,7 +326,8 @@ void Upkeep::mend() {
     if (is_unwell(segment)) rebuild(*now, {segment}, segment->health().damaged, options_.step);
   }
   for (const RangeSet holes = now->holes(); const auto& [first, end] : holes.ranges()) {
-    store_.options().on_loss(fmt::format("the files with {} of its items were gone", end - first));
+    store_.options().on_loss(fmt::format("the files with {} of its items were gone", end - first),
+                             any_journal());
     write_segment(store_.folder(), {first, end}, {.closed_s = now_s(), .mendings = 1}, {}, options_.step);
   }
   // A disk that spoils what is written must not keep this going for ever.

@@ -213,8 +213,8 @@ Archive::Archive(const fs::path& path, const RosterPtr& other, archive::Store::O
   if (excerpt_) {
     open_excerpt();
   } else {
-    options.on_loss = [path](const std::string& what) {
-      add_sources_to(path, lines_of_loss(sources_in(path), what));
+    options.on_loss = [path](const std::string& what, const RangeSet& journals) {
+      add_sources_to(path, lines_of_loss(path, sources_in(path), what, journals));
     };
     options.before_new_file = [path] {
       if (text_if_readable(path / kMarkFile) == kLastMark) put_mark(path);
@@ -495,7 +495,9 @@ void Archive::add_sources(const std::vector<Provenance>& taken) const {
   shown_->sources = std::make_shared<const SourceList>(std::move(longer));
 }
 
-void Archive::note_loss(const std::string& what) const { store().options().on_loss(what); }
+void Archive::note_loss(const std::string& what, const RangeSet& journals) const {
+  store().options().on_loss(what, journals);
+}
 
 std::shared_ptr<const void> Archive::lock_notes() const {
   require_folder();

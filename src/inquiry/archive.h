@@ -113,7 +113,7 @@ class Archive {
   [[nodiscard]] archive::Store& store() const;
   [[nodiscard]] archive::Upkeep upkeep(const std::function<void()>& step = [] {}) const;
   /// Lists among the sources that some of what they gave is lost.
-  void note_loss(const std::string& what) const;
+  void note_loss(const std::string& what, const RangeSet& journals = archive::any_journal()) const;
   /// Held by whoever changes the files at the top of the folder.
   [[nodiscard]] std::shared_ptr<const void> lock() const;
   /// Adds those that it does not list yet.

@@ -103,6 +103,15 @@ std::uint64_t left_out(const archive::Snapshot& files, RangeSet counts) {
   return counts.count();
 }
 
+std::uint64_t mended_among(const archive::Snapshot& files, const RangeSet& counts) {
+  std::uint64_t mended = 0;
+  for (const auto& segment : files.segments) {
+    if (!segment->is_retired() && segment->cover().mendings > 0 && !segment->health().damaged)
+      mended += (counts & RangeSet(segment->name().first, segment->name().end)).count();
+  }
+  return mended;
+}
+
 bool came_first(const Arrived& one, const Arrived& other, inquiry::StartOrder& starts) {
   std::set<StampId> read;
   if (one.start != other.start)
@@ -167,6 +176,7 @@ Batch read_batch(const inquiry::Archive& archive, archive::Cursor after, std::si
   if (const archive::Cursor end = arrivals.empty() ? archive.snapshot()->cursor() : after;
       end.count > after.count)
     passed.add({after.count, (batch.end = end).count});
+  batch.mended = mended_among(*archive.snapshot(), passed);
   batch.skipped += left_out(*archive.snapshot(), std::move(passed));
   return batch;
 }

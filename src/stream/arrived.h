@@ -29,6 +29,7 @@ struct Batch {
   archive::Cursor start;
   archive::Cursor end;        ///< The same as its start only at the archive's end.
   std::uint64_t skipped = 0;  ///< Items that are retired, lost or unreadable.
+  std::uint64_t mended = 0;   ///< Those of them that were lost from a file which has been mended.
 };
 
 enum class Entries : std::uint8_t { all, with_keys };

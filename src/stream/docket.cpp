@@ -5,6 +5,7 @@
 #include "host/os/workers.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/judge/last_stamps.h"
+#include "inquiry/judge/lost_flags.h"
 #include "inquiry/order.h"
 
 namespace meshtime::stream {
@@ -12,10 +13,36 @@ namespace {
 
 using namespace inquiry;
 
-std::map<StampId, bool> doubted_of(DeviceId device, const Verdicts& verdicts, const Judge& judge) {
+/// The device's entries against which damage may hide a flag.
+archive::Places may_lack_flags(DeviceId device, const LostFlags& lost, const Judge& judge) {
+  archive::Places found;
+  const auto reach = lost.reach(device);
+  if (!reach) return found;
+  Volume volume = judge.archive().volume(device);
+  const auto take = [&](const Entry& entry) {
+    if (!entry.stamps.empty() && lost.may_bear_on(entry)) found[entry.log].add({entry.seq, entry.seq + 1});
+  };
+  for (auto [log, places] : all_places(volume, device, Stream::stamps)) {
+    if (const Catalogue* catalogue = judge.catalogue()) {
+      places = {};
+      for (const Catalogue::Block& block : catalogue->blocks(log, judge.flags().is_astray(), *reach))
+        places.add(block.places);
+    }
+    volume.walk(log, places, {.on_entry = take});
+  }
+  return found;
+}
+
+bool has(const archive::Places& places, const Entry& entry) {
+  const auto log = places.find(entry.log);
+  return log != places.end() && log->second.contains(entry.seq);
+}
+
+std::map<StampId, bool> doubted_of(DeviceId device, const Verdicts& verdicts,
+                                   const archive::Places& unwatched, const Judge& judge) {
   const Archive& archive = judge.archive();
   Volume volume = archive.volume(device);
-  archive::Places places;
+  archive::Places places = unwatched;
   for (const Finding& finding : verdicts.dossier().findings()) {
     if (casts_doubt(finding.kind))
       places[finding.log].add({finding.first, std::min(finding.last, kMaxSeq) + 1});
@@ -32,7 +59,9 @@ std::map<StampId, bool> doubted_of(DeviceId device, const Verdicts& verdicts, co
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       Event event = verdicts.stated(entry, index);
       verdicts.judge(event, entry, signature);
-      if (event.timing.in_doubt)
+      if (has(unwatched, entry))
+        doubted.emplace(event.id, true);
+      else if (event.timing.in_doubt)
         doubted.emplace(event.id, verdicts.dossier().on(entry, index, signature).in_doubt);
     }
   };
@@ -86,14 +115,27 @@ Docket::Docket(const Archive& archive, std::size_t threads) {
   const std::vector<DeviceId> devices = archive.devices();
   for (const DeviceId device : devices) devices_[device];
   std::vector<std::map<StampId, bool>> shares(devices.size());
+  std::vector<archive::Places> unwatched(devices.size());
+  const LostFlags lost_flags(judge);
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     const DeviceId device = devices[job];
     Dossier dossier = judge.dossier(device, !archive.notes(device).empty());
     NoteBook notes(judge, device, dossier);
     devices_.at(device) = std::make_unique<Verdicts>(judge, device, std::move(dossier), std::move(notes));
-    shares[job] = doubted_of(device, *devices_.at(device), judge);
+    unwatched[job] = may_lack_flags(device, lost_flags, judge);
+    shares[job] = doubted_of(device, *devices_.at(device), unwatched[job], judge);
   });
   for (std::map<StampId, bool>& share : shares) doubted_.merge(share);
+  for (archive::Places& share : unwatched) may_lack_flags_.merge(share);
+  const auto lacks_something = [](const auto& each) {
+    return std::ranges::any_of(each.second->dossier().findings(), [](const Finding& finding) {
+      return is_loss(finding.kind) || finding.kind == FindingKind::awaited;
+    });
+  };
+  // Nothing shows whether a mirror has read its gateways again.
+  if (!exists(archive.path() / kMirrorLock) && Arrears(archive).are_made_good() &&
+      std::ranges::none_of(devices_, lacks_something))
+    refilled_in_ = archive.snapshot()->edition();
   std::optional<MeshTime> reached;
   for (const auto& [gateway, time] : reach_of(archive))
     reached = std::max({reached, {time}, {judge.flags().reached()}});
@@ -113,6 +155,7 @@ void Docket::judge(Arrived& stamp, const RosterPtr& newest) {
   Event event = verdicts->stated(entry, stamp.id.index);
   verdicts->judge(event, entry, *stamp.signature);
   stamp.verdict = {std::move(event.caution), event.timing.in_doubt};
+  if (!stamp.verdict.in_doubt && has(may_lack_flags_, entry)) stamp.verdict.add(kFlagMayBeLost, true);
   if (stamp.is_judged || !flags_) return;
   if (const auto charge = flags_->case_against(entry.log.device, occasion_of(entry)))
     stamp.verdict.add(fmt::format("{}: {}", name(charge->kind), charge->detail), casts_doubt(charge->kind));

@@ -21,6 +21,8 @@ class Docket {
   /// Null unless its event has another try.
   [[nodiscard]] const inquiry::Tries* tries_of(const StampId& id) const;
 
+  /// Whether the archive had got back all that it ever lost, and has lost nothing since.
+  [[nodiscard]] bool is_refilled(const archive::Snapshot& now) const { return refilled_in_ == now.edition(); }
   /// Whether it had the item with that count before it.
   [[nodiscard]] bool covers(std::uint64_t count) const { return count <= count_; }
   /// Each with whether that is for more than its other tries.
@@ -35,6 +37,8 @@ class Docket {
   std::map<DeviceId, std::unique_ptr<inquiry::Verdicts>> devices_;
   std::map<StampId, bool> doubted_;
   std::map<StampId, bool> last_stamps_;
+  archive::Places may_lack_flags_;
+  std::optional<std::string> refilled_in_;  ///< That edition of the archive.
 };
 
 }  // namespace meshtime::stream

@@ -29,6 +29,7 @@ class Revisions {
       : archive_(archive), tries_(tries), told_(told), wishes_(wishes) {}
 
   void take(Docket docket) { docket_ = std::move(docket); }
+  [[nodiscard]] bool is_refilled() const { return docket_.is_refilled(*archive_.snapshot()); }
   /// Gives a stamp that has arrived its verdict.
   void judge(Arrived& stamp) { docket_.judge(stamp, archive_.roster()); }
   /// Adds what its other tries mean for an event that has been judged, and is about to be told.

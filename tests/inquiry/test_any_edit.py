@@ -54,13 +54,16 @@ def accepts(bundle: Path, audited: str = "") -> tuple[bool, bool]:
     return first.returncode == 0, second.returncode == 0
 
 
+def put_beside(bundle: Path, finding: str) -> None:
+    beside = rows_in(bundle / "excerpt").get(b"S\0", b"\1\0meshtime manifest 2\nroster\t0\t" + b"0" * 64 + b"\n")
+    put_row(bundle / "excerpt", b"S\0", beside + f"finding\t{finding}\n".encode())
+
+
 def accuse_the_first(bundle: Path) -> None:
     """Beside the root, as an excerpt of version 0.4 could."""
     first = next(row for row in rows_of(bundle / "timeline.csv") if row["in_doubt"] == "0" and row["earliest_ns"])
     device, boot, seq, _ = first["id"].split("-")
-    beside = rows_in(bundle / "excerpt").get(b"S\0", b"\1\0meshtime manifest 2\nroster\t0\t" + b"0" * 64 + b"\n")
-    put_row(bundle / "excerpt", b"S\0",
-            beside + f"finding\t{device}\t{boot}\tstamps\t{seq}\t{seq}\t\t0\t{2**63 - 1}\tflagged\tit lied\n".encode())
+    put_beside(bundle, f"{device}\t{boot}\tstamps\t{seq}\t{seq}\t\t0\t{2**63 - 1}\tflagged\tit lied")
 
 
 class AnyEdit(Case):
@@ -141,6 +144,13 @@ class AnyEdit(Case):
             self.assertIn("finding with no evidence", text("timeline", bundle / "excerpt", code=1))
             shutil.copytree(SOURCE / "verifier", bundle / "verifier", dirs_exist_ok=True)
             self.assertRegex(check_bundle(bundle)[1], "^NOT VERIFIED: .*finding with no evidence")
+
+    def test_nor_can_a_lost_journal_that_the_root_does_not_show(self) -> None:
+        bundle = self.bundle()
+        put_beside(bundle, f"{2**32 - 1}\t{0:016x}\tstamps\t3\t3\t\t0\t{2**63 - 1}\tspoilt copy\t"
+                           "the archive was damaged, and lacks part of the journal of device 3")
+        self.assertIn("finding with no evidence", text("timeline", bundle / "excerpt", code=1))
+        self.assertRegex(check_bundle(bundle)[1], "^NOT VERIFIED: .*finding with no evidence")
 
     def test_it_shows_no_path_and_no_finding_about_other_devices(self) -> None:
         disk, archive = self.copy(self.disks / "3", "confidential"), self.copy(self.archive)

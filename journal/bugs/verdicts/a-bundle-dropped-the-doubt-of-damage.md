@@ -15,8 +15,8 @@ Found by a tester (a model) that was given [the timeline's fix](timeline-gave-or
 | Doubt at any gap in a journal that the excerpt shows | The bundle of an undamaged archive would differ from its timeline, and earlier gaps are not shown |
 | A finding for every mended archive | A mending that lost nothing would change the root, and set a countersigned seal aside |
 
-**Cost.** An excerpt's trails end a minute after its span, so it may doubt a stamp in the last 20 s that the archive can clear. A seal that 0.7 made after such a loss is passed over, as it leaves that finding out.
+**Cost.** An excerpt's trails end a minute after its span, so it may doubt a stamp in the last 20 s that the archive can clear.
 
-**What is left.** A journal that is lost whole, or from some place to its end, leaves no gap. Mending then ends the doubt, in the archive and its bundles alike: `inquiry/mending_ends_the_doubt_of_damage.py`. The line `mended` in its sources cannot stand in for the loss, as that stays after a full restore. Counting each open tail from before the mending would clear itself, but has not been tried, and `events` would have to follow it.
+**Since then.** [A seal of 0.7](an-old-seal-of-a-damaged-archive-is-passed-over.md) is no longer passed over, and [mending](mending-ended-a-doubt.md) no longer ends the doubt.
 
 **Tests.** `inquiry/bundle_of_a_damaged_archive_drops_a_doubt.py`, and `test_damage.py` for a mended archive and the time of a loss.

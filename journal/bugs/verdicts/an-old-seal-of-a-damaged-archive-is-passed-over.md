@@ -1,11 +1,13 @@
-# V2090: A seal that 0.7 made of a damaged archive is passed over
+# V2090: A seal that 0.7 made of a damaged archive was passed over
 
-It is open. The fixer of [a bundle's doubt](a-bundle-dropped-the-doubt-of-damage.md) named it as a cost, and a tester (a model) showed it on the programs of 0.7.
+The fixer of [a bundle's doubt](a-bundle-dropped-the-doubt-of-damage.md) named it as a cost, and a tester (a model) showed it on the programs of 0.7.
 
-**How it showed.** One device's rows rotted, and 0.7 sealed the archive. Nothing changed after that. The seal and 0.7's bundles still verify. But a new bundle has another root, which is not sealed, so it fails `audit --root` and carries no countersignature. `bundle` says so.
+**How it showed.** One device's rows rotted, and 0.7 sealed the archive. Nothing changed after that. But a new bundle had another root, which was not sealed, so it failed `audit --root` and carried no countersignature.
 
-**Cause.** A fresh manifest now has a `spoilt copy` for each journal with a loss. `tells_of_its_sources` wants as many of each kind in the seal, though 0.7 never looked for these.
+**Cause.** A fresh manifest has a `spoilt copy` for each journal with a loss. `tells_of_its_sources` wanted as many of each kind in the seal, though 0.7 never looked for these.
 
-**What would not do.** To excuse the seal would drop the doubt again, as an excerpt goes by its root. The finding must lie beside an old root, as those of last stamps do, in both verifiers.
+**Fix.** That finding lies beside the root, in both verifiers. It changes orders, and a bundle's maker needs no key, so it counts only if the root itself has the loss and the damage. The excerpt shows those sealed findings for that purpose. To excuse the seal would have dropped the doubt again.
+
+**What is left.** A maker can leave the finding out, which gives what 0.7's own bundle gives.
 
 **Test.** `inquiry/old_seal_of_a_damaged_archive_is_passed_over.py`.

@@ -4,6 +4,7 @@
 #include "device/record/accusation.h"
 #include "inquiry/judge/flags.h"
 #include "inquiry/judge/last_stamps.h"
+#include "inquiry/judge/lost_flags.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -33,9 +34,25 @@ std::vector<Interval<MeshTime>> times_accused(Rows& excerpt, DeviceId device) {
   return times;
 }
 
+/// Version 0.7 sealed the damage and what that cost a journal, but not that an excerpt must heed them.
+bool shows_the_loss(const Manifest& manifest, const Finding& finding) {
+  const auto has = [&](Seq device, const auto& is_sought) {
+    const auto share = manifest.shares.find(static_cast<DeviceId>(device));
+    return device <= kWholeArchive.device && share != manifest.shares.end() &&
+           std::ranges::any_of(share->second.findings, is_sought);
+  };
+  const bool is_mended =
+      has(kWholeArchive.device, [](const Finding& each) { return each.kind == FindingKind::unread; });
+  return has(finding.first, [&](const Finding& each) {
+    return shows_a_lost_journal(each) && each.when.earliest <= finding.when.earliest &&
+           (is_mended || each.kind == FindingKind::damaged);
+  });
+}
+
 }  // namespace
 
 bool may_lie_beside(const Manifest& manifest, const Finding& finding) {
+  if (is_of_a_lost_journal(finding)) return shows_the_loss(manifest, finding);
   if (!is_of_last_stamps(finding)) return manifest.version == 1;
   const auto share = manifest.shares.find(finding.log.device);
   const auto is_displaced = [&](const Finding& sealed) {
@@ -47,8 +64,8 @@ bool may_lie_beside(const Manifest& manifest, const Finding& finding) {
 }
 
 Backing backing_of(const Finding& finding, Rows& excerpt, const Roster& roster) {
-  // It says only that evidence is lacking, and changes no order.
-  if (is_of_last_stamps(finding)) return Backing::evidence;
+  // The one says only that evidence is lacking, and changes no order. The root itself bears out the other.
+  if (is_of_last_stamps(finding) || is_of_a_lost_journal(finding)) return Backing::evidence;
   if (!casts_doubt(finding.kind)) return Backing::word;
   if (finding.kind == FindingKind::disputed &&
       roster.entry(finding.log.device).value_or(RosterEntry{}).revoked)

@@ -10,6 +10,7 @@
 #include "inquiry/custody/inventory.h"
 #include "inquiry/custody/seal.h"
 #include "inquiry/judge/last_stamps.h"
+#include "inquiry/judge/lost_flags.h"
 #include "inquiry/timeline/try_book.h"
 
 namespace meshtime::inquiry {
@@ -227,7 +228,7 @@ bool tells_of_its_sources(const Manifest& sealed, const Cut& fresh) {
   std::vector<Finding> found = fresh.findings_on(kWholeArchive.device);
   // It may have been made before other times were retired, and then counts their undated stamps.
   std::erase_if(found, [&](const Finding& each) {
-    return each.kind == FindingKind::uncovered ||
+    return each.kind == FindingKind::uncovered || is_of_a_lost_journal(each) ||
            (each.kind == FindingKind::awaited && !fresh.selection.may_miss(each));
   });
   return sealed.version < 3 || std::ranges::all_of(found, [&](const Finding& each) {
@@ -399,10 +400,16 @@ bool hides_unsalted_findings(const Manifest& manifest, const Shown& shown) {
   });
 }
 
-Shown shown_with(const Selection& selection, std::map<DeviceId, std::vector<LogSpan>>& spans,
-                 const Readings& readings, const std::set<DeviceId>& voters) {
+Shown shown_with(const Cut& cut, std::map<DeviceId, std::vector<LogSpan>>& spans, const Readings& readings,
+                 const std::set<DeviceId>& voters) {
+  const Selection& selection = cut.selection;
   return {[&](const Finding& finding) {
-            return names_any_of(finding, spans[finding.log.device]) || bears_on(finding, selection, {});
+            const auto bears_out = [&](const Finding& added) {
+              return is_of_a_lost_journal(added) && added.first == finding.log.device &&
+                     shows_a_lost_journal(finding);
+            };
+            return std::ranges::any_of(cut.added, bears_out) ||
+                   names_any_of(finding, spans[finding.log.device]) || bears_on(finding, selection, {});
           },
           [&](const LogId& log, Interval<Counter> stretch) {
             const auto [first, end] = readings.equal_range(log);
@@ -459,8 +466,9 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     made.cut.manifest = stock.manifest;
     std::vector<Finding> bearing;
     for (const auto& [device, share] : stock.manifest.shares) {
-      if (device == kWholeArchive.device) continue;
       for (const Finding& finding : share.findings) {
+        if (is_of_a_lost_journal(finding)) bearing.push_back(finding);
+        if (device == kWholeArchive.device) continue;
         if (selection.may_miss(finding)) made.missing.push_back(finding);
         if (bears_on(finding, selection, spans[device])) bearing.push_back(finding);
       }
@@ -473,7 +481,7 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
                               .when = kAllTime});
     }
     adopt_seal(archive, stock, excerpt, bearing, made);
-    const Shown shown = shown_with(selection, spans, readings, voters);
+    const Shown shown = shown_with(made.cut, spans, readings, voters);
     made.is_guessable = hides_unsalted_findings(made.cut.manifest, shown);
     for (const Row& row : excerpt_header(*archive.roster(), made.cut, shown)) excerpt.put(row);
     for (const Row& row : made.cut.manifest.version < 3 ? early_proofs : proofs) excerpt.put(row);

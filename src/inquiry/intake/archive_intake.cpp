@@ -10,6 +10,7 @@
 #include "host/os/files.h"
 #include "host/os/workers.h"
 #include "inquiry/custody/inventory.h"
+#include "inquiry/intake/arrears.h"
 #include "inquiry/intake/kept_heads.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/remains.h"
@@ -269,6 +270,7 @@ std::vector<Provenance> take_archive(Intake& intake, const Archive& other, std::
   std::erase(problems, "");
   if (!problems.empty()) itself.problem = problems[0];
   say_reach_again(intake.archive(), lines, problems.empty());
+  Arrears::join(intake.archive(), other, problems.empty(), lines);
   if (problems.empty() && other.is_large()) progress.save();
   lines.push_back(std::move(itself));
   return lines;

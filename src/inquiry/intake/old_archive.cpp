@@ -163,7 +163,8 @@ void migrate(const Archive& archive, const std::function<void()>& step) {
     damage += old.breakage();
     fs::path away = folder.string() + ".moved-" + to_hex(random_word());
     if (!damage.empty()) {
-      archive.note_loss(fmt::format("the volume of device {} was damaged: {}", device, damage));
+      archive.note_loss(fmt::format("the volume of device {} was damaged: {}", device, damage),
+                        {device, Seq{device} + 1});
       make_folder(path / kDamagedFolder, Owner::of_parent);
       away = path / kDamagedFolder / away.filename();
     }

@@ -15,6 +15,7 @@
 #include "host/os/files.h"
 #include "host/provision/folder.h"
 #include "host/store/store.h"
+#include "inquiry/intake/arrears.h"
 #include "inquiry/intake/remains.h"
 #include "inquiry/intake/retirement.h"
 
@@ -27,6 +28,7 @@ constexpr const char* kShort = "short";
 /// A gateway's own archive has all that it took until then. If that is `kOldestNote` after its last note, it
 /// had stopped.
 constexpr const char* kIdle = "idle";
+constexpr const char* kMended = "mended";
 constexpr const char* kLost = "lost";
 /// An operator has said that a former gateway's own archive will never be read.
 constexpr const char* kAbandoned = "abandoned";
@@ -37,10 +39,6 @@ constexpr const char* kLacks = "lacks";
 constexpr std::size_t kNotesKept = 20;
 /// A running gateway's note of it is younger than this.
 constexpr Nanos kOldestNote = 30 * kSecond;
-
-constexpr const char* kRunsOn =
-    ". It may have run on after its service: collect its own folder once it is off, or run `meshtime "
-    "segments lost`";
 
 /// Version 0.4 wrote a line of its own for that.
 bool reads_again(const Provenance& later, const Provenance& failed) {
@@ -404,6 +402,8 @@ bool tells_of_idling(const Provenance& source) { return source.kind.starts_with(
 
 bool tells_of_loss(const Provenance& source) { return source.kind == kLost; }
 
+bool tells_of_mending(const Provenance& source) { return source.kind == kMended; }
+
 MeshTime time_in(const Provenance& source) {
   return {parse_number<Nanos>(source.kind.substr(source.kind.rfind(' ') + 1)).value_or(0)};
 }
@@ -471,10 +471,16 @@ std::vector<Provenance> lines_of_reach(const Archive& archive) {
   return lines;
 }
 
-std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources, const std::string& what) {
-  std::vector<Provenance> lines{taken_now("mended", "what the archive had before it was mended")};
+std::vector<Provenance> lines_of_loss(const std::filesystem::path& archive,
+                                      const std::vector<Provenance>& sources, const std::string& what,
+                                      const RangeSet& journals) {
+  std::vector<Provenance> lines{taken_now(kMended, "what the archive had before it was mended")};
   lines[0].problem = what;
   std::ranges::move(lines_of_lost_gateways(sources), std::back_inserter(lines));
+  std::map<DeviceId, MeshTime> noted;
+  for (const auto& [gateway, notes] : read_notes(std::ifstream(archive / kReachedFile)))
+    noted[gateway] = notes.front().time;
+  std::ranges::move(Arrears::lines_of_loss(sources, noted, journals), std::back_inserter(lines));
   return lines;
 }
 

@@ -40,11 +40,18 @@ std::vector<Provenance> lines_of_donors(const Archive& archive, DeviceId self);
 /// What `reach_of` gives, and any more that the notes say, as lines for a list of
 /// sources.
 std::vector<Provenance> lines_of_reach(const Archive& archive);
-/// Lines to add to an archive's own when it has lost something. Its gateways then have to be read again.
-std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources, const std::string& what);
+/// Lines to add to an archive's own when it has lost something, which may have cost those devices' journals.
+/// Its sources then have to be read again.
+std::vector<Provenance> lines_of_loss(const std::filesystem::path& archive,
+                                      const std::vector<Provenance>& sources, const std::string& what,
+                                      const RangeSet& journals);
 
 /// What is known to be wrong with its files, and cannot be laid at any one device.
 std::vector<Finding> findings_on_files(const Archive& archive);
+/// Ends the detail of a gateway or unit that is owed to no known end.
+inline constexpr const char* kRunsOn =
+    ". It may have run on after its service: collect its own folder once it is off, or run `meshtime "
+    "segments lost`";
 /// Each gateway that was not read, or not as far as the rest, and each reading that failed and was not made
 /// again.
 std::vector<Finding> findings_on_sources(const Archive& archive,
@@ -69,6 +76,8 @@ bool tells_of_reach(const Provenance& source);
 bool tells_of_idling(const Provenance& source);
 /// It makes both kinds void, for one gateway.
 bool tells_of_loss(const Provenance& source);
+/// It stands for all that the archive had before a loss.
+bool tells_of_mending(const Provenance& source);
 /// The one with which such a line's kind ends.
 MeshTime time_in(const Provenance& source);
 

@@ -8,7 +8,7 @@ import os
 from pathlib import Path
 
 from rig import BUILD, Mine, require, run
-from rig.inquiry import CONTROL, collected, meshtime_run
+from rig.inquiry import CONTROL, collected, meshtime_run, second_verifier, timeline
 from rig.old_release import released, use
 from segments import spoil
 
@@ -32,3 +32,7 @@ def case(folder: Path) -> None:
     said = meshtime_run("bundle", archive, "--out", folder / "new").stdout
     require("neither sealed" not in meshtime_run("audit", folder / "new", "--root", root).stderr,
             f"the bundle is not cut from the seal: {said}")
+    rows = timeline(archive)[0]
+    assert any(row["in_doubt"] == "1" for row in rows) != CONTROL
+    require(timeline(folder / "new/excerpt")[0] == rows, "its excerpt drops the doubt")
+    require(second_verifier(folder / "new").startswith("VERIFIED"), second_verifier(folder / "new"))

@@ -1,0 +1,29 @@
+# What a mended archive is owed
+
+A loss makes every source so far owed, in the archive's own list, until it is read again or a backup stands for it. That keeps a doubt through mending and collecting, and ends it after a restore.
+
+## The problem
+
+Three readers needed to know whether a loss had been made good, and each guessed. The timeline took mending for the end of it, and passed a false stamp. `events` took the loss for lasting, and exited 1 after a full restore. A new archive knew nothing of its source's damage.
+
+The lost file may have had anything, and the rest cannot always show what. A gateway gets only parts of a journal, so even a hole in the middle of one is no finding there.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| option | against it |
+| --- | --- |
+| Doubt for as long as the line `mended` stands | It stands for ever. A gateway mends itself, and has no neighbour's journal for the newest 8 to 30 minutes, so one bad sector would doubt every later accident |
+| Count each open tail from before the mending | Every device in a gateway's archive has one, and it misses holes in the middle |
+| Keep the lost places as rows, from the segment's list | Exact, but the open file has no list, and a list can go with its file |
+| Have a backup note the original's count | Exact too, but no stored backup has it, and reading the disks again would not end the doubt |
+| **Owe each source again** | A backup that is older than the mending leaves a gateway's time since then owed, even if the lost file was older still |
+
+## The rule
+
+A disk is owed whole, and a gateway up to how far it had been read. Where a segment's list survives, only the journals that it shows as harmed count. A stamp is doubted only if no neighbour's journal speaks for it, as before mending.
+
+Lists are merged when one archive collects another, and that goes wrong both ways. A backup would inherit a debt for what it holds, and a gateway's own archive would pay its debt by saying how far it has got. So `collect` works out what each side has whole, and adds lines until the joint list says that.
+
+A mirror reads its gateways again after a loss, and its notes go on, so it owes nothing for long. Nothing says when it has caught up, so `events` on a mirror goes on telling of the loss.
