@@ -18,6 +18,7 @@ import ssl
 import sys
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -32,7 +33,9 @@ KINDS = ("alarms", "doubts", "readings")
 MOST_IN_FLIGHT = 100
 # Brokers commonly queue 1,000 messages for a subscriber. So many may be sent ahead of the pace, or so many alarms more.
 BURST, ALARMS_BURST = 250, 650
-CATCH_UP = 25.0  # Messages a second, beyond the mine's own rate.
+CATCH_UP = 25  # Messages a second, beyond the mine's own rate.
+VERDICTS_AHEAD = 12  # So many a second pass waiting readings. One revocation can bring a day's stamps into doubt.
+SPANS_S = [10 << doublings for doublings in range(17)]  # Up to a week.
 REST_S = 2
 PATIENCE_S = 15  # For any answer of the broker's.
 UNHEARD_FOR_S = 600  # So long an alarm is repeated while it has no subscriber.
@@ -45,32 +48,45 @@ class Message(NamedTuple):
     topic: str
     text: str
     unheard_since: float | None
+    due: float  # 0 until it has been put off.
+    turn: int
 
 
 class Tally:
-    """Counts events by the ten seconds."""
+    """Counts events in spans of every length, as an archive may be filled all the time, or once a day."""
 
     def __init__(self) -> None:
-        self.counts: dict[int, int] = {}
+        self.counts: dict[int, dict[int, int]] = {span: {} for span in SPANS_S}
+        self.new = Counter[int]()  # By the second.
 
     def add(self, second: float) -> None:
-        self.counts[int(second // 10)] = self.counts.get(int(second // 10), 0) + 1
-        if len(self.counts) > 1000:
-            del self.counts[next(iter(self.counts))]
+        self.new[int(second)] += 1
+        if len(self.new) > 1000:
+            self.sort_new()
+
+    def sort_new(self) -> None:
+        for span, counts in self.counts.items():
+            for second, count in self.new.items():
+                counts[second // span] = counts.get(second // span, 0) + count
+                if len(counts) > 1000:
+                    del counts[next(iter(counts))]
+        self.new.clear()
 
     def steady_rate(self, second: float) -> float:
-        """What three of the last four spans reached, of 10 s, a minute or ten. One burst or lull changes nothing."""
-        past = [self.counts.get(int(second // 10) - back, 0) for back in range(1, 241)]
-        return max(sorted(sum(past[turn * span:(turn + 1) * span]) for turn in range(4))[1] / (10 * span)
-                   for span in (1, 6, 60))
+        """What three of the last four spans of any one length reached. One burst or lull changes nothing."""
+        def rate(span: int) -> float:
+            past = sorted(self.counts[span].get(int(second) // span - back, 0) for back in range(1, 5))
+            return min(past[1], sum(past) / 4) / span  # Bursts that are further apart than a span can fill three.
+        self.sort_new()
+        return max(map(rate, SPANS_S))
 
 
 class Pace:
     """MQTT tells a publisher nothing of a subscriber's queue. Any subscriber must keep up with the mine, though, so
     messages go only a little faster than the mine makes them."""
 
-    def __init__(self, catch_up: float, now: float) -> None:
-        self.catch_up, self.credit, self.credited_at = catch_up, float(BURST), now
+    def __init__(self, now: float) -> None:
+        self.credit, self.credited_at = float(BURST), now
         # An old backlog comes fast and was made slowly, and a past surge was made fast and comes no more.
         self.came, self.made, self.made_at, self.noted_at = Tally(), Tally(), 0.0, now
 
@@ -82,7 +98,7 @@ class Pace:
 
     def allowed(self, now: float) -> tuple[int, int]:
         """How many messages may go, and how many of those need not be alarms."""
-        rate = 1.25 * min(self.came.steady_rate(now), self.made.steady_rate(self.made_at)) + self.catch_up
+        rate = 1.25 * min(self.came.steady_rate(now), self.made.steady_rate(self.made_at)) + CATCH_UP
         self.credit, self.credited_at = min(self.credit + rate * (now - self.credited_at), BURST), now
         return max(math.floor(self.credit) + ALARMS_BURST, 0), max(math.floor(self.credit), 0)
 
@@ -99,8 +115,10 @@ class Outbox:
             PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
             CREATE TABLE IF NOT EXISTS place(read, saved);
             CREATE TABLE IF NOT EXISTS waiting(
-                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, unheard_since, due, event, after);
-            CREATE INDEX IF NOT EXISTS by_turn ON waiting(kind, due);
+                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, unheard_since, due, event, after,
+                label, turn);
+            CREATE INDEX IF NOT EXISTS by_turn ON waiting(kind, due, turn);
+            CREATE INDEX IF NOT EXISTS by_source ON waiting(topic, label, turn) WHERE kind = 'alarms';
             CREATE INDEX IF NOT EXISTS by_event ON waiting(event);
             UPDATE waiting SET due = 0 WHERE due > 0;""")
         self.read: str | None
@@ -108,41 +126,61 @@ class Outbox:
         if self.saved not in (saved, self.delivered_to()):
             self.rows.execute("DELETE FROM waiting")
             self.read = self.saved
-        self.save_at = 0.0
+        self.passed: str | None = None  # The cursor after stamps that were passed over since `read`.
+        self.save_at = self.pass_at = self.verdicts_paid_at = 0.0
         self.rests_until = dict.fromkeys(KINDS, 0.0)
 
     def add(self, event: dict[str, Any]) -> bool:
         """False if it is passed over."""
         kind = "doubts" if event["kind"] != "event" else "alarms" if event["urgent"] else "readings"
         if kind == "readings" and event["data"] is None:
+            self.passed = event["cursor"]
             return False
-        # By number, as a name could hold a topic's wildcards.
-        self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?)", (
-            kind, f"mine/{kind}/{event['device']}", message_of(event), event.get("event", event["id"]), self.read))
-        self.read = event["cursor"]
+        topic = f"mine/{kind}/{event['device']}"  # By number, as a name could hold a topic's wildcards.
+        self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?, ?, ?)", (
+            kind, topic, message_of(event), event.get("event", event["id"]), self.passed or self.read, event["label"],
+            self.turn_of(topic, event["label"]) if kind == "alarms" else 0))
+        self.read, self.passed = event["cursor"], None
         return True
 
+    def turn_of(self, topic: str, label: str) -> int:
+        """Devices and their labels take turns, so that a stuck sensor holds up only its own alarms."""
+        of_device = "FROM waiting WHERE kind = 'alarms' AND topic = :topic"
+        return int(self.rows.execute(f"""
+            SELECT coalesce((SELECT max(turn) {of_device} AND label = :label) + 1,
+                            (SELECT count(*) FROM (SELECT DISTINCT label {of_device} LIMIT {MOST_IN_FLIGHT})))""",
+                                     {"topic": topic, "label": label}).fetchone()[0])
+
     def next(self, busy: set[int], most: int, most_but_alarms: int) -> list[Message]:
-        """Alarms get the places first, and then verdicts. No verdict passes an earlier word on its event."""
-        def some(kind: str, least: float, greatest: float) -> list[Message]:
-            return [Message(*row) for row in self.rows.execute("""
-                SELECT number, kind, topic, text, unheard_since FROM waiting AS this
-                WHERE kind = ? AND due BETWEEN ? AND ?
+        """Alarms get the places first, and then some verdicts. No verdict passes an earlier word on its event."""
+        def some(kind: str, when: str, order: str) -> list[Message]:
+            return [Message(*row) for row in self.rows.execute(f"""
+                SELECT number, kind, topic, text, unheard_since, due, turn FROM waiting AS this
+                WHERE kind = :kind AND {when}
                 AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
-                ORDER BY due, number LIMIT ?""", (kind, least, greatest, most + len(busy))) if row[0] not in busy]
+                ORDER BY {order}, number LIMIT :most""", {"kind": kind, "now": now, "most": most + len(busy)})
+                if row[0] not in busy]
         now, found = time.monotonic(), []
         for kind in KINDS if most_but_alarms else KINDS[:1]:
-            found += some(kind, 0, 0) + (some(kind, 1e-9, now) if now >= self.rests_until[kind] else [])
-        found.sort(key=lambda each: (KINDS.index(each.kind), 0 if each.kind == "alarms" else each.number))
-        return sorted(each for place, each in enumerate(found[:most])
-                      if each.kind == "alarms" or place < most_but_alarms)
+            found += some(kind, "due = 0", "turn")
+            if now >= self.rests_until[kind]:
+                found += some(kind, "due > 0 AND due <= :now", "turn, due" if kind == "alarms" else "due, turn")
+        found.sort(key=lambda each: (KINDS.index(each.kind), each.turn if each.kind == "alarms" else each.number))
+        self.verdicts_paid_at = max(self.verdicts_paid_at, now - MOST_IN_FLIGHT / VERDICTS_AHEAD)
+        ahead = int((now - self.verdicts_paid_at) * VERDICTS_AHEAD)
+        behind = {each.number for each in [each for each in found if each.kind == "doubts"][ahead:]}
+        found.sort(key=lambda each: each.number in behind)
+        going = [each for place, each in enumerate(found[:most]) if each.kind == "alarms" or place < most_but_alarms]
+        self.verdicts_paid_at += min(sum(each.kind == "doubts" for each in going), ahead) / VERDICTS_AHEAD
+        return sorted(going)
 
     def remove(self, message: Message) -> None:
         self.rows.execute("DELETE FROM waiting WHERE number = ?", (message.number,))
 
     def put_off(self, message: Message, wait_s: float = REST_S) -> None:
         """If a whole topic is refused, only a few of its messages are tried again at a time."""
-        self.rests_until[message.kind] = time.monotonic() + REST_S
+        if message.due:
+            self.rests_until[message.kind] = time.monotonic() + REST_S
         self.rows.execute("UPDATE waiting SET due = ?, unheard_since = ? WHERE number = ?",
                           (time.monotonic() + wait_s, message.unheard_since, message.number))
 
@@ -153,7 +191,9 @@ class Outbox:
 
     def save(self) -> None:
         """The cursor's file waits for the disk, so it gets at most a tenth of the time."""
-        if self.rows.in_transaction:
+        if is_passing := bool(self.passed) and time.monotonic() >= self.pass_at:
+            self.read, self.passed, self.pass_at = self.passed, None, time.monotonic() + 1
+        if is_passing or self.rows.in_transaction:
             self.rows.execute("REPLACE INTO place(rowid, read, saved) VALUES(1, ?, ?)", (self.read, self.saved))
             self.rows.commit()
         if (began := time.monotonic()) >= self.save_at and (cursor := self.delivered_to()) and cursor != self.saved:
@@ -339,11 +379,7 @@ def read_options() -> argparse.Namespace:
     parser.add_argument("--ca-file", help="trust these certificates, and not the host's")
     parser.add_argument("--cert-file", help="this client's certificate")
     parser.add_argument("--key-file", help="its key, unless that is in the same file")
-    parser.add_argument("--catch-up", type=float, default=CATCH_UP, metavar="RATE",
-                        help="how many messages a second every subscriber can take beyond the mine's own (%(default)g)")
     options = parser.parse_args()
-    if not 1 <= options.catch_up < math.inf:
-        parser.error("--catch-up must be a number, and at least 1")
     files = {"--ca-file": options.ca_file, "--cert-file": options.cert_file, "--key-file": options.key_file}
     for name, file in files.items():
         if file and not (os.path.isfile(file) and os.access(file, os.R_OK)):
@@ -373,7 +409,7 @@ def read_events(archive: str, cursor: str | None, events: "queue.Queue[dict[str,
 def main() -> None:
     options = read_options()
     try:
-        outbox, pace = Outbox(options.cursor_file), Pace(options.catch_up, time.monotonic())
+        outbox, pace = Outbox(options.cursor_file), Pace(time.monotonic())
         broker, events = Broker(options, outbox, pace), queue.Queue[dict[str, Any] | Exception](1000)
         threading.Thread(target=read_events, args=(options.archive, outbox.read, events), daemon=True).start()
         while True:
