@@ -752,6 +752,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A late retry convicted a sound device of backdating](verdicts/late-retry-is-called-backdated.md)
 - [A later try stood for its event](verdicts/retry-stands-for-the-event.md)
 - [A new gateway's note stood for the unit that it replaced](verdicts/new-units-note-stood-for-the-old.md)
+- [A note could take a row's UTC away](verdicts/a-note-took-utc-away.md)
 - [A rename changed who stamped an event](verdicts/renaming-changes-who-stamped.md)
 - [A replaced unit was audited as a clone](verdicts/replaced-unit-is-called-a-clone.md)
 - [A restore brought back a lack](verdicts/restore-brought-back-a-lack.md)

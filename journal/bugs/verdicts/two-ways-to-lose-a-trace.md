@@ -8,4 +8,6 @@ Found by a checker of clients' records (a model).
 
 A stamp in holdover that names no source was said to state no bound. `trace` now says what it rests on.
 
+**A capture from before a restart** was listed as a third way, and could not be made to fail again. Of seven daemons, two were killed a second after a capture: one had run for two trails, and the other only until it had a time, and then stayed down for 65 s. Both captures were stamped by the next start, and traced. That was one run. Clean stops and a wiped disk have a case.
+
 **Tests.** `Trace` in `test_splits.py`.

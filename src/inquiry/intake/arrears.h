@@ -39,7 +39,7 @@ class Arrears {
 
   explicit Arrears(const std::vector<Provenance>& sources);
   void take(const Provenance& line);
-  void take_reading(const Provenance& line, const std::string& disk);
+  void take_reading(const Provenance& line, const std::string& name);
 
   std::map<std::string, Disk> disks_;
   std::map<std::string, Gateway> gateways_;
