@@ -14,7 +14,10 @@ from rig.surface import mirror_words
 
 
 def hangs(outlet: str) -> bool:
-    return any(" D " in (each / "stat").read_text() for each in Path("/proc", outlet, "task").iterdir())
+    try:
+        return any(" D " in (each / "stat").read_text() for each in Path("/proc", outlet, "task").iterdir())
+    except (FileNotFoundError, ProcessLookupError):  # A thread ended while they were read.
+        return False
 
 
 def case(folder: Path) -> None:
