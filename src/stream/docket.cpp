@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "host/os/workers.h"
+#include "inquiry/intake/kept_heads.h"
 #include "inquiry/intake/readings.h"
 #include "inquiry/judge/last_stamps.h"
 #include "inquiry/judge/lost_flags.h"
@@ -132,9 +133,10 @@ Docket::Docket(const Archive& archive, std::size_t threads) {
       return is_loss(finding.kind) || finding.kind == FindingKind::awaited;
     });
   };
-  // Nothing shows whether a mirror has read its gateways again.
+  // Nothing shows whether a mirror has read its gateways again. A gateway may have taken more after its last
+  // note.
   if (!exists(archive.path() / kMirrorLock) && Arrears(archive).are_made_good() &&
-      std::ranges::none_of(devices_, lacks_something))
+      std::ranges::none_of(devices_, lacks_something) && lost_heads(archive, archive.roster()).empty())
     refilled_in_ = archive.snapshot()->edition();
   std::optional<MeshTime> reached;
   for (const auto& [gateway, time] : reach_of(archive))
