@@ -74,6 +74,7 @@ enum class NoteKind : std::uint8_t {
   head = 3,            ///< In a journal. See device/record/signed_head.h.
   links = 4,           ///< In a journal. See device/evidence/dense_trail.h.
   may_be_retries = 5,  ///< In a log of stamps. See device/record/tries.h.
+  parted_ends = 6,     ///< In a log of stamps. See device/record/marks.h.
 };
 
 struct Note {

@@ -25,9 +25,11 @@ void mark_parted_ends(Entry& entry, std::uint64_t ends) {
     if (std::ranges::count(entry.stamps, entry.stamps[index].digest, &Stamp::digest) > 1)
       ends &= ~(std::uint64_t{1} << index);
   }
-  mark_stamps(entry, NoteKind{6}, ends);
+  mark_stamps(entry, NoteKind::parted_ends, ends);
 }
 
-bool is_a_parted_end(const Entry& entry, std::size_t index) { return is_marked(entry, NoteKind{6}, index); }
+bool is_a_parted_end(const Entry& entry, std::size_t index) {
+  return is_marked(entry, NoteKind::parted_ends, index);
+}
 
 }  // namespace meshtime
