@@ -668,6 +668,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Feeds show a pause, and are not heeded](time/feeds-show-a-pause.md)
 - [Feeds show no pause just after a blackout, or where no fault is tolerated](time/feeds-show-no-pause-without-a-mark.md)
 - [Four more places where unknown passed for known](time/unknown-feeds-and-chips.md)
+- [Nobody flagged a vehicle whose counter leapt in heavy traffic](time/leaping-vehicle-in-a-crowd.md)
 - [On full disks an era is founded twice](time/full-disks-found-an-era-twice.md)
 - [One NTP server counts as two feeds](time/one-server-counts-as-two-feeds.md)
 - [One source of time counts twice, in three more ways](time/one-source-counts-twice-again.md)

@@ -14,7 +14,7 @@ Mostly fixed. Found by reading, by a tester that had not written the code (a mod
 | safe rates | 4 of 221 | the same |
 | and room for half of a known bend | 0 of 221, and 3 of 1,357 | the same, and 25 to 174 |
 | and where no rate serves, the one that comes nearest | 2 of 2,738 | 1 to 300 |
-| and room for all of the bend | 4 of about 2,700 | 270 to 570, of which those past 300 were new |
+| and room for all of the bend | 5 of 2,742 | 270 to 570, of which those past 300 were new |
 
 To publish when the slew ends, and have the clock turn then by itself, was not built. A library of 0.7 would go on at the old rate, and then see time step back.
 

@@ -1,8 +1,8 @@
 # A past reading that grew 5% wider
 
-Not reproduced. Seen once in storms of faults, by a tester that had not written the code (a model).
+Open, and not reproduced without real daemons. Seen twice in storms of faults, by testers that had not written the code (models).
 
-**How it showed.** One capture was answered 5% wider the second time, with no restart between. Both answers were right.
+**How it showed.** One capture was answered 5% wider the second time, with no restart between, and in a later storm one 9% wider. No answer was wrong.
 
 **Attempt.** Seven timekeepers went through restarts, cuts, lost feeds and forecasts for 200 s, on 40 seeds. About twice a second, one was asked again about a reading of the last 110 s. Wherever both answers had an interval, the widths were equal to the nanosecond. The suspect had been the packing of old bearings, which drops baselines.
 

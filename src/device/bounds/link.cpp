@@ -31,9 +31,21 @@ Nanos Link::add_outbound(const Passage& frame) {
 Nanos Link::add(Side side, Point point) {
   const auto other = expected(opposite(side), point);
   if (other && side == Side::lower) outbound_slack_ = other->value - point.y;
-  if (other && tighter(side, point.y, other->value)) {
+  std::optional<Nanos> limit = other ? std::optional(other->value) : std::nullopt;
+  // The last point before a silence gives no bound, but can show a leap for as long as that counts as a
+  // fault.
+  const Points& across = points_[index_of(opposite(side))];
+  Nanos next = point.x;
+  for (std::size_t n = across.count; n-- > across.count - std::min(across.count, kLook);
+       next = across.at[n].x) {
+    const Point& old = across.at[n];
+    if (next - old.x <= kLinkMemory || std::abs(point.y - old.y) > 2 * kLinkMemory) continue;
+    const Nanos value = project(opposite(side), Edge{old}, point.x, freedom_);
+    if (!limit || tighter(opposite(side), value, *limit)) limit = value;
+  }
+  if (limit && tighter(side, point.y, *limit)) {
     clear();
-    return std::abs(point.y - other->value);
+    return std::abs(point.y - *limit);
   }
   Points& points = points_[index_of(side)];
   // A sound neighbour's readings only rise, so a point ahead of this one was a lie.

@@ -81,6 +81,18 @@ TEST(Link, AJumpEitherWayIsAContradictionAndEmptiesIt) {
   }
 }
 
+TEST(Link, SoIsAJumpInASilenceForAsLongAsThatCountsAsAFault) {
+  for (const Nanos jump : {-kSecond, Nanos{0}, kSecond}) {
+    for (const Exact silence : {30e9L, 45e9L, 55e9L}) {
+      Wire wire({}, {}, {});
+      wire.hear(1e9L, 0);
+      wire.say(1.2e9L, 0);
+      wire.theirs.at_pivot += jump;
+      EXPECT_EQ(wire.hear(silence, 0) + wire.say(silence + 2e8L, 0) > 0, jump != 0 && silence < 50e9L);
+    }
+  }
+}
+
 TEST(Link, SoIsALeapThatMakesEveryFrameLookOld) {
   Wire wire({}, {}, {});
   wire.hear(1e9L, 0);
