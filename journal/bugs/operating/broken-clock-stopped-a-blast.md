@@ -18,7 +18,7 @@ Its word could still reach a gateway before theirs. It made its accusations afte
 
 ## Test
 
-`time/leaping_clock_accuses_nobody.py`, `MineViewTest.TheLoneWordOfADeviceThatTwoHaveFlaggedStopsNoBlast`, and `tests/bugs/suspects/broken_clock_stops_its_neighbours_blast.py`. That one keeps its marker, O439, as the same late flag can withhold a GO.
+`time/leaping_clock_accuses_nobody.py`, `MineViewTest.TheLoneWordOfADeviceThatTwoHaveFlaggedStopsNoBlast`, and `tests/bugs/suspects/broken_clock_stops_its_neighbours_blast.py`. That one long kept a marker, O439, for the same late flag. With the rule of 58 s, it had a GO for every question in six runs as processes. In 40 simulated runs of four leaps each, the faulty device accused nobody. So the marker is gone.
 
 ## Cost
 
