@@ -8,6 +8,8 @@ After [the change to alarms' turns](../../records/turns-of-alarms.md), five stor
 
 In the other two, 16 alarms of two devices took 35 to 56 s. Those that were looked into came late in a burst or soon after a restart, so by count they were past the ration. They arrived with the same device's ordinary stamps, while the earlier alarms of those bursts had gone ahead. The record does not say which alarms were within the ration, so that is inferred.
 
+Five more, seeds 32001 to 32005, had 845 alarms and ran on an overloaded host. Three had none over 30 s. The other two had nine, of two devices, which took 45 to 93 s. Each device had restarted within the minute and then raised a burst. By the ration's arithmetic the late ones are those past it, and the ones within it, before and between them, took at most 20 s from an open way. Some ordinary stamps of the same devices overtook the late ones, by up to 55 s: an ordinary batch leaves out what is already on its way.
+
 ## A case that is within the ration
 
 `_alarms_among_restarts.toml` has 36 sleepers, a cut of 90 s, and 19 restarts in two waves, 10 and 35 s after the heal. Every hop of its alarms was traced on one seed.
@@ -33,8 +35,28 @@ The slowest alarm, in seconds from the heal, on seeds 1 to 5:
 | that, and waits that follow the last round trip | 41, 70, 28, 68, 31 |
 | alarms never rest for rivals on the air | 57, 37, 37, 40, 40, against 56, 49, 39, 68, 41 in the same later build |
 
+## A second attempt
+
+Every hop was traced again, on six seeds. The two sides can take 12 s to meet. After that the class of alarms chokes itself. A batch is sent again each 3.5 s, to each gateway in turn, while its first copy still waits at a relay. Answers then come after their requests were given up. About 200,000 byte-hops were needed, and 420,000 to 1,170,000 were sent, with single hops of up to 25 s.
+
+These are [switches of one patch](../../../experiments/late-alarms/README.md), all tuned on these seeds.
+
+| changes | the slowest alarm, s from the heal, on seeds 1 to 6 |
+| --- | --- |
+| none | 48, 86, 66, 52 |
+| F: a fresh advert lets four batches go | 60, over 85, 46, over 85, 41, 56 |
+| F; calls at relays with no way (B); longer waits (C); no repeat for a new way (E); relays drop repeats (D) | 59, 67, 51, 42, 80, 62 |
+| those, and quicker adverts (A) | 46, 59, 67, 51, 71, 45 |
+| A to E, with repeats dropped whatever their gateway | 36, 43, 38, 74 |
+| A to E, with more dropped, and late answers heeded (P) | 53, 60, 61, 49, 33 |
+| those, with F, and alarms that demand less air (Q) | 43, 36, 57, over 70, 68 |
+| A to F and P, and alarms before the time's messages (R) | 35, 38, 51, 39, 34, 43 |
+
+Only the last row is better on every seed, and it never reaches 30 s. It was not kept. It lets anybody's alarms starve the time, and a repeat that a relay drops reads as a gateway's silence, on which `delivered` rests. Only F was measured by itself.
+
 ## Wrong guesses
 
+- That ways had been forgotten during the cut, so that nobody passed a call on. Only the restarted relays had none.
 - That a rest held them up, which any archive's answer should end. No rest was running.
 - That the repeats of a large batch choked their own way. With small ones, each round trip brought too few.
 
