@@ -23,7 +23,8 @@ FileMark FileMark::of(const fs::path& file) {
           found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
 }
 
-Descriptor lock_within(const fs::path& file, std::chrono::milliseconds patience) {
+Descriptor lock_within(const fs::path& file, std::chrono::milliseconds patience,
+                       std::chrono::milliseconds between_tries) {
   if (!fs::exists(file)) lock_file(file);  // That gives it to the folder's owner.
   // Over NFS, only a file that is open for writing can be locked.
   Descriptor lock(open(file.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
@@ -32,7 +33,7 @@ Descriptor lock_within(const fs::path& file, std::chrono::milliseconds patience)
   while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK && errno != EINTR) throw_errno("cannot lock " + file.string());
     if (std::chrono::steady_clock::now() >= until) return {};
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    std::this_thread::sleep_for(between_tries);
   }
   return lock;
 }

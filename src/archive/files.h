@@ -27,8 +27,11 @@ struct Busy : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+inline constexpr std::chrono::milliseconds kBetweenTriesToLock(2);
+
 /// Locks a file, which it makes if need be, against other processes and threads. Empty if it stays locked.
-Descriptor lock_within(const std::filesystem::path& file, std::chrono::milliseconds patience);
+Descriptor lock_within(const std::filesystem::path& file, std::chrono::milliseconds patience,
+                       std::chrono::milliseconds between_tries = kBetweenTriesToLock);
 
 /// Empty if there is no such file. Throws std::system_error if it cannot be read, which shows nothing of what
 /// is in it.

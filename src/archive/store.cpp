@@ -227,7 +227,8 @@ SnapshotPtr Store::snapshot() {
 }
 
 Store::Alone Store::lock() {
-  Alone alone{std::unique_lock(mutex_), lock_within(folder_ / kAddingLock, options_.patience)};
+  Alone alone{std::unique_lock(mutex_),
+              lock_within(folder_ / kAddingLock, options_.patience, options_.between_tries_to_lock)};
   if (!alone.programs) throw Busy(fmt::format("another program keeps {} locked", folder_.string()));
   return alone;
 }

@@ -27,6 +27,7 @@ class Store {
     std::function<void(const std::string&)> on_loss = [](const std::string&) {};
     /// Called before it begins an open file, which version 0.5 would take for a damaged one. It may throw.
     std::function<void()> before_new_file = [] {};
+    std::chrono::milliseconds between_tries_to_lock = kBetweenTriesToLock;
   };
 
   /// Makes an empty one, unless the folder exists.

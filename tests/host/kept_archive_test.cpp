@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <csignal>
 
@@ -108,6 +109,20 @@ class KeptArchiveTest : public testing::Test {
   fs::path path = folder.path / "archive";
   std::optional<KeptArchive> kept;
 };
+
+TEST_F(KeptArchiveTest, OneThatSharesItsArchiveSeldomWakesWhileItWaitsForTheLock) {
+  const ArchiveBatch& batch = second();
+  kept.emplace(path, roster(), std::nullopt, inquiry::taken_now("gateway", "test"));
+  const Descriptor lock = archive::lock_within(path / inquiry::kSegmentsFolder / archive::kAddingLock, {});
+  const auto sleeps = [] {
+    rusage used{};
+    getrusage(RUSAGE_THREAD, &used);
+    return used.ru_nvcsw;
+  };
+  const auto before = sleeps();
+  EXPECT_THROW(kept.value().take({batch}, roster()), archive::Busy);
+  EXPECT_LT(sleeps() - before, 200);
+}
 
 TEST_F(KeptArchiveTest, ReadsThatFailFromAnyPointOnCostNothing) {
   const fs::path segment = close();

@@ -67,6 +67,13 @@ std::optional<DeviceId> claimant_in(const std::string& claim, DeviceId self, con
              : number;
 }
 
+archive::Store::Options options_for(std::optional<DeviceId> owner) {
+  archive::Store::Options options{archive::OnDamage::refuse, kLockPatience};
+  // A hundred emulated gateways may wait for one lock, and each try wakes a thread.
+  if (!owner) options.between_tries_to_lock = std::chrono::milliseconds(40);
+  return options;
+}
+
 const fs::path& prepared(const fs::path& path, const Roster& roster) {
   inquiry::Archive::create(path, roster);
   return path;
@@ -76,8 +83,7 @@ const fs::path& prepared(const fs::path& path, const Roster& roster) {
 
 KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::optional<DeviceId> owner,
                          const inquiry::Provenance& source, Step step)
-    : archive_(prepared(path, *roster), roster, {archive::OnDamage::refuse, kLockPatience}),
-      step_(std::move(step)) {
+    : archive_(prepared(path, *roster), roster, options_for(owner)), step_(std::move(step)) {
   archive_.save_own_files(roster);
   if (owner) claim(*owner, *roster);
   archive_.prepare_to_add(step_);
