@@ -7,6 +7,9 @@ namespace {
 
 constexpr Nanos kLongestWait = 20 * kSecond;
 constexpr Nanos kRestAfterSilence = 20 * kSecond;
+/// Each look assesses a log, and `run` follows every frame. So more than these that wait take turns.
+constexpr std::size_t kLooksAtOnce = 8;
+constexpr Nanos kBetweenTurns = 16 * kMillisecond;
 
 }  // namespace
 
@@ -90,9 +93,22 @@ void Clearance::confirm_for_a_vehicle(const Place& place, std::function<void(Ran
 }
 
 void Clearance::run() {
-  for (auto next = waiting_.begin(); next != waiting_.end();) {
+  if (turn_at_.due(context_.now)) turn_at_.clear();
+  std::size_t looks = turn_at_.is_set() ? 0 : kLooksAtOnce;
+  auto next = waiting_.begin();
+  for (std::size_t left = waiting_.size(); left > 0; --left) {
     const auto one = next++;
-    if (context_.now < one->until && context_.now < seek_words(*one)) continue;
+    if (context_.now < one->until) {
+      if (looks == 0) {
+        turn_at_.no_later_than(context_.now + kBetweenTurns);
+        continue;
+      }
+      --looks;
+      if (context_.now < seek_words(*one)) {
+        waiting_.splice(waiting_.end(), waiting_, one);
+        continue;
+      }
+    }
     const std::function<void()> then = std::move(one->then);
     waiting_.erase(one);
     then();
@@ -100,7 +116,7 @@ void Clearance::run() {
 }
 
 Deadline Clearance::next_timer() const {
-  Deadline next;
+  Deadline next = turn_at_;
   for (const Waiting& one : waiting_) next.no_later_than(one.until);
   return next;
 }

@@ -79,6 +79,7 @@ class Clearance {
   HandOver& hand_over_;
   NearProofs& near_;
   std::list<Waiting> waiting_;
+  Deadline turn_at_;  ///< Set while some of those have been passed over.
   Run run_;
   Inventory inventory_;  ///< The last that the archives were asked for.
 };
