@@ -221,6 +221,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Faults of whole hosts](lab/faults-of-hosts.md) | Hosts step their clocks forward to each other, and log a pause or partition only on evidence that it was no overload. | Stands. |
 | [Figures of earlier versions](lab/figures-of-earlier-versions.md) | These are the figures of 0.1 to 0.4, kept to compare against. | A measurement of its day. |
 | [Frames between hosts](lab/ferry.md) | Hosts send frames in batches and wait less for each other, which took twelve machines from 0.2 of real time to between 0.57 and 0.85. | Stands. |
+| [Gateways that share an archive](lab/gateways-that-share-an-archive.md) | Emulated gateways cost more than real ones, as they share one archive. Waiting for its lock fed on itself, and now takes a twentieth of the wakes. | Stands. |
 | [Holding devices to "beyond a fall in a minute"](lab/following-each-record.md) | The lab watches each finished write, and calls a stamp clear once two copies have over 20 devices between them. | Stands. |
 | [How the checker decides that intervals agree](lab/checker.md) | One exact pass in order of true time decides whether all intervals fit one time line. | Stands. |
 | [Joining a drawing's lines without losing any](lab/joining-lines.md) | Lines are joined only across gaps, never along themselves, and an assertion balances the metres read against those planned and left out. A plan's layout lists the true place of each device. | Stands. |

@@ -120,6 +120,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L82: `--out` takes a batch's freed stamp for its own](library/l82-a-freed-stamp-is-taken-for-a-lone-files.md)
 - [L501: A follower of 0.5 stalls after an upgrade](library/l501-old-follower-stalls.md)
 - [L503: A refilled archive still tells of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
+- [L2110: A broker's full queue drops an alarm](library/l2110-a-full-queue-drops-an-alarm.md)
 - [O391: A capture is wider after a restart](library/o391-capture-after-a-restart.md)
 - [One unheard topic starved the MQTT bridge's retries](library/one-topic-starved-the-bridges-retries.md)
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
@@ -280,6 +281,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Small faults of the mirror and its readers](operating/small-faults-at-the-surface.md)
 - [The board read its archive only at the start](operating/the-board-read-its-archive-once.md)
 - [The cable carried alarms, but not the roster that checks them](operating/the-cable-carried-no-roster.md)
+- [The dead were not yet called silent](operating/the-dead-were-not-yet-silent.md)
 - [The map showed a fall under Healthy](operating/healthy-beside-a-fall.md)
 - [The page hid the first gas alarm, and marked alarms that were off the screen](operating/the-page-hid-the-first-gas-alarm.md)
 - [The sweep of drafts deleted a user's files](operating/sweep-deleted-a-users-files.md)
@@ -381,6 +383,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
+- [Many gets at once stalled a daemon](records/parallel-gets-stalled-a-daemon.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
 - [Mount tables were misread](records/mount-tables-were-misread.md)
 - [Nothing proved who sent a request](records/nothing-proves-who-sent-a-request.md)

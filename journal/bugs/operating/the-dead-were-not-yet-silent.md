@@ -15,4 +15,4 @@ Seen once, by the outside judge of a run of 8,000 processes on a host that fell 
 
 **Fix.** None. Until such a report comes, a dead gateway and a cut cable look the same, and the mine says so: it is not healthy, and names the gateway as out of touch.
 
-No sound device was called silent in either run. That part was not reproduced.
+**The sound device.** None was called silent in either run. One was in a recorded storm of 32 processes, seed 32003, on a host so far behind that `mine` took 13 s. The lag had put the gateways out of touch, so its reports did not reach the one that was asked, and one neighbour said that it had lost it. The finding ended "or else moved, and reporting to a gateway that is out of touch", and its own gateway showed it as well throughout. That was left as it is.

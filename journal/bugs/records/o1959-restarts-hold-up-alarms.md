@@ -8,7 +8,7 @@ After [the change to alarms' turns](../../records/turns-of-alarms.md), five stor
 
 In the other two, 16 alarms of two devices took 35 to 56 s. Those that were looked into came late in a burst or soon after a restart, so by count they were past the ration. They arrived with the same device's ordinary stamps, while the earlier alarms of those bursts had gone ahead. The record does not say which alarms were within the ration, so that is inferred.
 
-Five more, seeds 32001 to 32005, had 845 alarms and ran on an overloaded host. Three had none over 30 s. The other two had nine, of two devices, which took 45 to 93 s. Each device had restarted within the minute and then raised a burst. By the ration's arithmetic the late ones are those past it, and the ones within it, before and between them, took at most 20 s from an open way. Some ordinary stamps of the same devices overtook the late ones, by up to 55 s: an ordinary batch leaves out what is already on its way.
+Five more, seeds 32001 to 32005, had 920 alarms and ran on an overloaded host. Three had none over 30 s. The other two had nine, of two devices, which took 45 to 93 s. Each device had restarted within the minute and then raised a burst, so by count the late ones were past the ration. That is again inferred. The same devices' other alarms, before and between them, took at most 16 s from an open way. Some ordinary stamps of the same devices overtook the late ones, by up to 55 s: an ordinary batch leaves out what is already on its way.
 
 ## A case that is within the ration
 
