@@ -74,6 +74,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A restarted MQTT bridge read all plain stamps again](library/the-bridge-read-plain-stamps-again.md)
 - [A revocation stopped the MQTT bridge's readings](library/verdicts-stopped-the-bridges-readings.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
+- [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
 - [A stuck sensor held up the MQTT bridge's alarms](library/a-stuck-sensor-held-up-the-bridges-alarms.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
@@ -119,12 +120,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L81: A file that is in no log is told that it is signed](library/l81-twin-is-told-of-anothers-doubt.md)
 - [L82: `--out` takes a batch's freed stamp for its own](library/l82-a-freed-stamp-is-taken-for-a-lone-files.md)
 - [L501: A follower of 0.5 stalls after an upgrade](library/l501-old-follower-stalls.md)
-- [L503: A refilled archive still tells of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
+- [L503: A refilled archive still told of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
 - [L2110: A broker's full queue drops an alarm](library/l2110-a-full-queue-drops-an-alarm.md)
 - [O391: A capture is wider after a restart](library/o391-capture-after-a-restart.md)
 - [One unheard topic starved the MQTT bridge's retries](library/one-topic-starved-the-bridges-retries.md)
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
 - [Python printed a range that missed UTC, and four smaller slips](library/five-slips-of-the-clients.md)
+- [Python took every row for a possible retry](library/python-took-every-row-for-a-retry.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
 - [R2002: The MQTT bridge flooded its broker's queue](library/r2002-the-bridge-flooded-its-broker.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
@@ -142,6 +144,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`stamp`, `get`, the libraries and the bridge hid a possible retry](library/possible-retry-was-hidden.md)
 - [`wait` assured what clients could not read](library/assured-but-not-published.md)
 - [miniSEED records claimed a quality that they lacked, and spoilt input ended the recording](library/miniseed-claimed-what-it-lacked.md)
+- [miniSEED records kept their quality across a suspend](library/miniseed-missed-a-suspend.md)
 - [miniSEED records kept their quality over a loss that no tie saw](library/miniseed-missed-a-loss.md)
 
 ## Operating a mine
@@ -337,6 +340,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A restart forgot the doubt of a survey](records/restart-forgets-a-doubt.md)
 - [A restore or a late mount under a running mirror left a hole](records/restore-under-a-running-mirror.md)
 - [A retry of a lost stamp was called archived](records/retry-of-a-lost-stamp-is-called-archived.md)
+- [A retry whose key was forgotten had no mark](records/forgotten-key-had-no-mark.md)
 - [A revoked key emptied a gateway's archive](records/revoked-key-emptied-a-gateway.md)
 - [A salvage left no room to erase](records/salvage-leaves-no-room-to-erase.md)
 - [A scratch mirror with the mine's key emptied a gateway](records/scratch-mirror-with-the-same-key.md)
@@ -646,14 +650,17 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A chip's drift or correction loses the time for good](time/chip-drift-loses-the-time.md)
 - [A date that is put right on waking hides a pause](time/corrected-date-hides-a-pause.md)
 - [A fast laptop puts a mine a day ahead for good](time/fast-laptop-dates-an-era.md)
+- [A first rate that is measured in a storm stays](time/u18-first-rate-in-a-storm.md)
 - [A flag, or distance, splits a chain of NTP servers](time/a-flag-or-distance-splits-a-chain.md)
 - [A new era takes the time from a fresh capture](time/capture-before-a-new-era.md)
 - [A passed warning gives a late starter too low a ceiling](time/passed-warning-is-dated-too-early.md)
+- [A past reading that grew 5% wider](time/u19-past-reading-grew-wider.md)
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)
 - [A pause that feeds show is missed, or leaves no time](time/news-of-a-pause-stops-short.md)
 - [A pause that three chips showed is forgotten](time/pause-that-chips-showed-is-forgotten.md)
 - [A ruling on unrated chips was not saved](time/a-ruling-on-unrated-chips-was-not-saved.md)
 - [A shutdown that kills the daemon hides a set chip](time/shutdown-that-kills.md)
+- [A slew stretches an assurance](time/u15-slew-stretches-an-assurance.md)
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
@@ -723,6 +730,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [T443: A chip that steps in a blackout](time/t443-coarse-trim.md)
 - [T453: Chips that a shutdown sets shift the time](time/t453-chips-set-at-shutdown.md)
 - [T963: An era from a fast laptop reached a stopped device](time/t963-an-era-from-a-fast-laptop.md)
+- [T1104: Dates that are set forward read as a pause](time/t1104-set-dates-read-as-a-pause.md)
 - [Time goes back beyond the neighbours of a sound disk](time/far-disk-keeps-no-time.md)
 - [Time is given before it is saved](time/time-is-given-before-it-is-saved.md)
 - [U12: Two members' leaps make a sound device blame its own clock](time/u12-two-leaps-blame-a-third-clock.md)
@@ -753,6 +761,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A late retry convicted a sound device of backdating](verdicts/late-retry-is-called-backdated.md)
 - [A later try stood for its event](verdicts/retry-stands-for-the-event.md)
 - [A new gateway's note stood for the unit that it replaced](verdicts/new-units-note-stood-for-the-old.md)
+- [A note could take a row's UTC away](verdicts/a-note-took-utc-away.md)
 - [A rename changed who stamped an event](verdicts/renaming-changes-who-stamped.md)
 - [A replaced unit was audited as a clone](verdicts/replaced-unit-is-called-a-clone.md)
 - [A restore brought back a lack](verdicts/restore-brought-back-a-lack.md)
@@ -914,8 +923,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V601: A bundle between a retired try and its retry fails](verdicts/v601-bundle-between-two-tries.md)
 - [V702: An index of 0.5 hid a retry's first try](verdicts/v702-old-index-of-tries.md)
 - [V1301: Retries were stamped again beside their holders](verdicts/v1301-retries-beside-their-holders.md)
-- [V2090: A seal that 0.7 made of a damaged archive is passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
-- [V2091 and V2092: `shots` misjudges where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
+- [V2083: Mending or collecting an archive ended the doubt that its damage cast](verdicts/mending-ended-a-doubt.md)
+- [V2090: A seal that 0.7 made of a damaged archive was passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
+- [V2091 and V2092: `shots` misjudged where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
 - [`--around` a retry missed its event](verdicts/around-a-retry-misses-the-event.md)
 - [`--around` missed what followed a new era](verdicts/around-a-stamp-misses-the-next-era.md)
 - [`--within-m` and `--place` dropped sensors that were there](verdicts/nearby-sensor-is-left-out.md)
@@ -930,4 +940,5 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`shots` proved half a span](verdicts/shots-proved-half-a-span.md)
 - [`shots` proved half a span of a long batch](verdicts/shots-proved-half-of-a-long-batch.md)
 - [`timeline --json` never said what was missing](verdicts/json-timeline-hides-what-is-missing.md)
+- [`timeline` exited 0 though a replaced gateway's old unit was never read](verdicts/unread-old-unit-passed-a-timeline.md)
 - [`verify` and `compare` were silent about an archive's damage](verdicts/damage-hid-an-accusation.md)
