@@ -20,6 +20,13 @@ namespace fs = std::filesystem;
 
 std::string text_of(const char* field) { return field == nullptr ? "" : field; }
 
+std::string option_of(libmnt_fs* line, const char* name) {
+  char* value = nullptr;
+  std::size_t size = 0;
+  return mnt_fs_get_option(line, name, &value, &size) == 0 && value != nullptr ? std::string(value, size)
+                                                                               : "";
+}
+
 /// In the file's order. A host may have no such file.
 std::vector<Mount> mounts_in(const char* file) {
   const std::unique_ptr<libmnt_table, void (*)(libmnt_table*)> table(mnt_new_table(), mnt_unref_table);
@@ -30,13 +37,12 @@ std::vector<Mount> mounts_in(const char* file) {
     throw std::system_error(-result, std::generic_category(), std::string("cannot read ") + file);
   std::vector<Mount> mounts;
   for (libmnt_fs* line = nullptr; mnt_table_next_fs(table.get(), each.get(), &line) == 0;) {
-    char* upper = nullptr;
-    std::size_t size = 0;
+    const std::string subvolume = option_of(line, "subvol");
     mounts.push_back({text_of(mnt_fs_get_target(line)), text_of(mnt_fs_get_root(line)),
                       text_of(mnt_fs_get_source(line)), mnt_fs_get_id(line), mnt_fs_get_parent_id(line),
-                      mnt_fs_get_devno(line)});
-    if (mnt_fs_get_option(line, "upperdir", &upper, &size) == 0 && upper != nullptr)
-      mounts.back().upper_layer = std::string(upper, size);
+                      mnt_fs_get_devno(line), option_of(line, "upperdir"),
+                      subvolume.empty() ? fs::path() : (fs::path("/") / subvolume / "").lexically_normal(),
+                      option_of(line, "subvolid")});
   }
   return mounts;
 }
@@ -51,10 +57,17 @@ bool is_bound_onto_itself(const Mount& mount, const std::vector<Mount>& all) {
              mount.root / "";
 }
 
-bool has_a_disk(const fs::path& point, const std::vector<Mount>& all) {
+/// One that is mounted where it lies in its parent looks just like a folder that is bound onto itself.
+bool is_listed_subvolume(const Mount& mount, const Mount& listed) {
+  return mount.subvolume == mount.root / "" &&
+         (listed.subvolume == mount.subvolume ||
+          (!listed.subvolume_id.empty() && listed.subvolume_id == mount.subvolume_id));
+}
+
+bool has_a_disk(const fs::path& point, const Mount& listed, const std::vector<Mount>& all) {
   const auto is_there = [&](const Mount& each) { return each.point == point; };
   const auto is_a_disk = [&](const Mount& each) {
-    return is_there(each) && !is_bound_onto_itself(each, all);
+    return is_there(each) && (!is_bound_onto_itself(each, all) || is_listed_subvolume(each, listed));
   };
   return exists(point) && is_mount_root(point) &&
          (std::ranges::none_of(all, is_there) || std::ranges::any_of(all, is_a_disk));
@@ -89,7 +102,7 @@ fs::path missing_mount_above(const fs::path& folder) {
     if (std::error_code unknown; std::ranges::count(now, point, &Mount::point) == 0) {
       if (fs::path target = fs::weakly_canonical(point, unknown); !unknown) point = std::move(target);
     }
-    if ((is_named || is_within(real, point)) && !has_a_disk(point, now)) return point;
+    if ((is_named || is_within(real, point)) && !has_a_disk(point, listed, now)) return point;
   }
   return {};
 }

@@ -16,6 +16,8 @@ struct Mount {
   int parent = 0;
   std::uint64_t device = 0;
   std::filesystem::path upper_layer;  ///< Of an overlay. It may be out of sight.
+  std::filesystem::path subvolume;    ///< Of btrfs, from its top level, and
+  std::string subvolume_id;           ///< by number.
 };
 
 /// The one that has this path, which has no links in it. Absent if it is out of sight, as under `chroot`.
