@@ -92,9 +92,10 @@ int run_merge(const Arguments& arguments) {
   }
 
   const TrueTime now = seating.checked_now();
-  const auto [united, taken, disputed] =
-      unite([&](std::optional<TrueTime> effective) { return mine.authority(now, effective); },
-            with_spares(arguments, ours, *other, now), other);
+  const Signer signer = [&](std::optional<TrueTime> effective) {
+    return mine.authority(now, std::min(effective.value_or(now), now));
+  };
+  const auto [united, taken, disputed] = unite(signer, with_spares(arguments, ours, *other, now), other);
   // A trial, so that a refusal comes before the wait for a census.
   (void)mine.authority(now).merge(*united, *other, draw_voters(*united, all_devices(*united)));
   const std::string_view caution =
@@ -110,7 +111,7 @@ int run_merge(const Arguments& arguments) {
         caution, as_list(taken)));
   }
   require_choice_of_time(arguments, *ours, *other, now);
-  commit_merged(mine, seating.with_new_era(*united, other.get()));
+  commit_merged(mine, with_their_moves(signer, seating.with_new_era(*united, other.get()), *ours, *other));
   for (const std::string& line : disputed) warn(line);
   if (!caution.empty()) warn("devices that run 0.7 or earlier refuse this merge until they are upgraded");
   if (mine.roster().spare() != ours->spare()) warn("only the other branch's spare key counts from now on");

@@ -192,9 +192,11 @@ RosterPtr Seating::with_era_set_aside(const Roster& roster, std::uint32_t versio
     return mine.authority(date).new_era(roster, voters);
   }
   warn(era + " is set aside, so that no device begins it");
-  const United united =
-      unite([&](std::optional<TrueTime> effective) { return mine.authority(date, effective); }, before,
-            roster.at_version(roster.version()));
+  const United united = unite(
+      [&](std::optional<TrueTime> effective) {
+        return mine.authority(date, std::min(effective.value_or(date), date));
+      },
+      before, roster.at_version(roster.version()));
   return mine.authority(date).merge(*united.roster, roster, voters);
 }
 

@@ -36,6 +36,31 @@ bool has_had_spare(const Roster& roster, const PublicKey& spare) {
   return false;
 }
 
+/// A device's changes of place that `ours` lacks, from the first that was entered afterwards.
+std::vector<Move> moves_only_of(const Roster& theirs, DeviceId device, const Roster& ours) {
+  using namespace roster_format;
+  const std::vector<Move> corrections = theirs.moves(device);
+  const auto first = std::ranges::find_if(
+      corrections, [&](const Move& each) { return !includes(ours, *theirs.at_version(each.version)); });
+  std::vector<Move> moves;
+  if (first == corrections.end()) return moves;
+  for (std::uint32_t version = first->version; version <= theirs.version(); ++version) {
+    Reader section(theirs.section(version));
+    const Update update = read_update(section).or_throw<BadInput>();
+    for (Reader in(update.items); update.change == Change::place && !in.rest().empty();) {
+      if (const ByteView item = in.raw(kPlaceItemBytes); Reader(item).word<DeviceId>() == device)
+        moves.push_back({version, update.effective, read_place(item)});
+    }
+  }
+  return moves;
+}
+
+RosterPtr with_moves(const Signer& signer, RosterPtr roster, DeviceId device,
+                     const std::vector<Move>& moves) {
+  for (const Move& move : moves) roster = signer(move.since).place(*roster, {{{device, move.place}}});
+  return roster;
+}
+
 class Union {
  public:
   Union(const Signer& signer, const RosterPtr& ours, const Roster& theirs)
@@ -134,9 +159,13 @@ class Union {
       if (changes.empty()) continue;
       united_.taken.push_back(fmt::format("gives {} the {}", who(here), changes));
       wanted[here] = next;
-      if (const auto moves = theirs_.moves(there);
-          next.entry.place != held.entry.place && !moves.empty() && moves.back().place == next.entry.place)
-        united_.roster = signer_(moves.back().since).place(ours(), {{{here, next.entry.place}}});
+    }
+    for (const auto& [there, here, before] : numbers_) {
+      const std::string place =
+          wanted.contains(here) ? wanted[here].entry.place : details_of(ours(), here).entry.place;
+      if (place == details_of(theirs_, there).entry.place)
+        united_.roster =
+            with_moves(signer_, united_.roster, here, moves_only_of(theirs_, there, *ours_before_));
     }
     united_.roster = with_details(now_, ours(), wanted);
   }
@@ -173,28 +202,33 @@ class Union {
     if (!lists.empty()) united_.taken.push_back(fmt::format("surveys the links of {} devices", lists.size()));
   }
 
+  // Keys keep their dates, as only those tell a rotation from a new unit.
   void rotate() {
-    std::vector<NewKey> keys;
+    std::map<std::optional<TrueTime>, std::vector<NewKey>> keys;
     std::vector<DeviceId> rotated;
     std::vector<DeviceId> full;
     for (const auto& [there, here, before] : numbers_) {
       const std::size_t live = live_keys(ours(), here).size();
-      for (const PublicKey& key : live_keys(theirs_, there)) {
-        if (live == 0 || std::ranges::count(ours().keys(here), key, &KeyTerm::key) > 0 || ours().holder(key))
+      for (const KeyTerm& term : own_keys(theirs_, there)) {
+        const PublicKey& key = term.key;
+        if (term.ended || live == 0 || std::ranges::count(ours().keys(here), key, &KeyTerm::key) > 0 ||
+            ours().holder(key))
           continue;
         if (live > 1) full.push_back(here);
-        keys.push_back({here, key});
+        keys[term.began].push_back({here, key});
         rotated.push_back(here);
         break;
       }
     }
-    united_.roster = now_.rotate(*now_.retire(ours(), full), keys);
+    united_.roster = now_.retire(ours(), full);
+    for (const auto& [since, some] : keys) united_.roster = signer_(since).rotate(ours(), some);
     note("rotates the key of", rotated);
   }
 
   void end_keys() {
     std::map<TrueTime, std::vector<DeviceId>> revoked;
     std::vector<DeviceId> withdrawn;
+    std::map<std::optional<TrueTime>, std::vector<DeviceId>> old_keys;
     std::vector<DeviceId> retired;
     for (const auto& [there, here, before] : numbers_) {
       const std::vector<KeyTerm> said = theirs_.keys(there);
@@ -205,10 +239,12 @@ class Union {
       } else if (newest.ended) {
         if (!live.empty()) withdrawn.push_back(here);
       } else if (live.size() > 1 && std::ranges::any_of(said, ends_the_older)) {
+        old_keys[std::ranges::find_if(said, ends_the_older)->ended].push_back(here);
         retired.push_back(here);
       }
     }
-    united_.roster = now_.withdraw(*now_.retire(ours(), retired), withdrawn);
+    for (const auto& [since, devices] : old_keys) united_.roster = signer_(since).retire(ours(), devices);
+    united_.roster = now_.withdraw(ours(), withdrawn);
     note("ends the old key of", retired);
     note("retires", withdrawn);
     for (const auto& [since, devices] : revoked) {
@@ -288,6 +324,16 @@ class Union {
 
 United unite(const Signer& signer, const RosterPtr& ours, const RosterPtr& theirs) {
   return Union(signer, ours, *theirs).run();
+}
+
+RosterPtr with_their_moves(const Signer& signer, RosterPtr merged, const Roster& ours, const Roster& theirs) {
+  const std::map<PublicKey, DeviceId> numbers = by_first_key(*merged);
+  for (const auto& [key, there] : by_first_key(theirs)) {
+    const DeviceId here = numbers.at(key);
+    if (details_of(*merged, here).entry.place == details_of(theirs, there).entry.place)
+      merged = with_moves(signer, merged, here, moves_only_of(theirs, there, ours));
+  }
+  return merged;
 }
 
 RosterPtr under_their_spare(const RosterPtr& ours, const Roster& theirs, std::span<const KeyPair> spares,

@@ -268,6 +268,21 @@ TEST(Merge, TakesWhatOnlyTheOtherChangedAndTheZonesOfBoth) {
   EXPECT_FALSE(signer.revoke(*roster, {{4}})->keys(4).back().revoked);
 }
 
+TEST(Merge, KeepsTheDatesThatTellARotationFromANewUnit) {
+  const TestMine mine(4);
+  const auto at = [&](int minutes_ago) {
+    return RosterAuthority(mine.authority, kNoon - minutes_ago * kMinute);
+  };
+  RosterPtr theirs =
+      at(3).rotate(*mine.roster, {{{1, test_key(41).public_key}, {2, test_key(42).public_key}}});
+  theirs = at(2).retire(*at(3).retire(*theirs, {{1}}), {{2}});
+  const RosterPtr roster = merged(mine.authority, at(1).rename(*mine.roster, {{3, "pump"}}), theirs);
+  for (const DeviceId device : {1U, 2U}) {
+    EXPECT_EQ(roster->keys(device).at(0).began, theirs->keys(device).at(0).began);
+    EXPECT_EQ(roster->keys(device).at(1).ended, theirs->keys(device).at(1).ended);
+  }
+}
+
 TEST(Merge, UndoesNothingThatTheSpareHasSigned) {
   const TestMine mine(3);
   const RosterAuthority signer(mine.authority, kNoon);
