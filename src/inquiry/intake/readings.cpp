@@ -190,10 +190,12 @@ void find_replaced_units(DeviceId gateway, const Extent& read, const Roster& ros
                          noted < stamping->latest.ns - kOldestNote && noted != replaced.ns &&
                          !read.idlings.contains(noted + kOldestNote);
     if (time == replaced.ns && !is_open) continue;
+    // A span of all time would stand for a gateway that the archive is not meant to have.
+    const Nanos from = std::max({time, noted, is_open ? roster.sealed().ns : 0});
     findings.push_back(
         unread_part(gateway, roster,
                     fmt::format("was not read up to when its unit was replaced{}", is_open ? kRunsOn : ""),
-                    {{std::max(time, noted)}, is_open ? kAllTime.latest : replaced}, is_abandoned));
+                    {{from}, is_open ? kAllTime.latest : replaced}, is_abandoned));
   }
 }
 
