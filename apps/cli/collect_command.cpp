@@ -239,11 +239,12 @@ class Collection {
     archive_.add_sources(lines);
     for (std::size_t each = 0; each < archives; ++each) {
       // A seal names its sources, so it must not be here before they are listed.
-      if (const auto other = sealed_.extract(sources_[each]))
-        attempt(each, [&] {
-          take_seals(other.mapped().first, !forked_.contains(other.key()), other.mapped().second);
-        });
-      if (failures_[each].empty()) attempt(each, [&] { keep_list(archive_, sources_[each], taken_[each]); });
+      const auto other = sealed_.extract(sources_[each]);
+      if (!other) continue;
+      attempt(each, [&] {
+        take_seals(other.mapped().first, !forked_.contains(other.key()), other.mapped().second);
+        if (failures_[each].empty()) keep_list(archive_, other.mapped().first, taken_[each]);
+      });
     }
   }
 
@@ -337,9 +338,10 @@ class Collection {
   void require_admitted(const fs::path& note, const fs::path& folder) {
     const std::lock_guard lock(mutex_);
     const archive::Keeper keeper = Archive::keeper_at(archive_.path());
-    const std::string objection = keeper.identity == identity_ || !keeper.fault.empty()
-                                      ? archive::Keepers({note}).admit(keeper, folder)
-                                      : "another folder has taken its place";
+    std::string objection = keeper.identity == identity_ || !keeper.fault.empty()
+                                ? archive::objection_of_its_host(keeper)
+                                : "another folder has taken its place";
+    if (objection.empty()) objection = archive::Keepers({note}).admit(keeper, folder);
     if (!objection.empty())
       throw BadInput(
           fmt::format("it was read, but gives nothing up to {}, as {}", archive_.path().string(), objection));
@@ -447,8 +449,9 @@ class Collection {
                       "into any mirror's",
                       unsent()));
     if (unread_s_)
-      print_row("Own files",
-                fmt::format("each was read or written in the last {} days", *unread_s_ / 86'400 + 1));
+      print_row("Own files", fmt::format("each was read or written in the last {} days; run `meshtime audit "
+                                         "--full` before this is the only copy",
+                                         *unread_s_ / 86'400 + 1));
     if (retired_ > 0)
       print_row("Retired", fmt::format("{} segments, which their gateways no longer keep", retired_));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));

@@ -1,6 +1,7 @@
 // The commands that look after an archive's files.
 #include <fmt/format.h>
 
+#include "archive/keepers.h"
 #include "common/base/error.h"
 #include "common/utc/utc.h"
 #include "exhibits.h"
@@ -81,12 +82,16 @@ int retire_segments(const Arguments& arguments) {
 int confirm_folder(const Arguments& arguments) {
   const fs::path folder = folder_to_write(arguments);
   const bool is_archive = Archive::exists(folder);
-  archive::confirm(folder, is_archive ? folder / kSegmentsFolder : folder);
+  const fs::path records = is_archive ? folder / kSegmentsFolder : folder;
+  archive::confirm(folder, records);
+  if (const std::string why = archive::objection_of_its_host(archive::identify(folder, records));
+      !why.empty())
+    throw BadInput(fmt::format("{} is still given nothing, as {}", folder.string(), why));
   if (arguments.json()) {
     print(Json::object().set("confirmed", is_archive ? "archive" : "shelf"));
   } else {
     print_line(fmt::format("Records may now be given up to this {}", is_archive ? "archive" : "folder"));
-    if (const auto mount = mount_of(fs::canonical(is_archive ? folder / kSegmentsFolder : folder)))
+    if (const auto mount = mount_of(fs::canonical(records)))
       print_row("Disk", fmt::format("{}, mounted at {}", mount->source, mount->point.string()));
   }
   return kYes;

@@ -20,7 +20,7 @@ An operator confirms each archive or shelf once, and that holds for one folder o
 | confirm only the first keeper, and take any on its volume | Not built. A scratch folder on the same disk would pass, and on the root disk so would every bare mount point |
 | confirm every new identity | The manual's restore and next archive would stop relief in silence. So one at the very path, mount and volume of a confirmed one stands in for it |
 | let a confirmed folder cover all below it | Not built. A mount point may be among them |
-| let a confirmation end the wait for the key's earlier archive, as in 0.7 | Built first. But now every trial is told to confirm, and would then empty the gateway. It takes the same path, or a second confirmation. An earlier archive that is heard again is waited for again |
+| let a confirmation end the wait for the key's earlier archive, as in 0.7 | Built first. But now every trial is told to confirm, and would then empty the gateway. It takes the same path [and disk](../bugs/records/r2001-a-confirmed-trial-passed-for-a-successor.md), or a second confirmation. An earlier archive that is heard again is waited for again |
 | let only a confirmed successor end that wait | Built, and the drawn lives failed at their first restore: the new archive waited 30 days for its own forerunner |
 | give a restored archive a new rank among the mirrors | Built, and all four lives stalled: it was then later than an old trial, and waited for that. It takes the rank of the one before it at its path |
 | count whatever archive a mirror fills | Built, and two lives of four stalled: after one start without its disk, the hidden archive was waited for. It could as well have been credited for the true one. A mirror whose host knows better now says so |

@@ -30,6 +30,7 @@ struct Identity {
   std::uint64_t disk = 0;        ///< So does another of these. Version 0.7 kept neither it
   std::uint64_t written_ns = 0;  ///< nor the rest.
   bool is_again = false;         ///< It was confirmed already.
+  bool is_a_copy = false;        ///< It was one when it was confirmed.
 };
 
 std::uint64_t word_for(const std::string& text) {
@@ -67,9 +68,12 @@ std::optional<Identity> identity_in(const fs::path& folder) {
   if (!(text >> found.line >> found.serial >> found.birthmark >> found.trust) ||
       found.trust > static_cast<unsigned>(Trust::confirmed))
     return std::nullopt;
-  if (text >> found.disk >> found.written_ns >> found.is_again) return found;
+  if (text >> found.disk >> found.written_ns >> found.is_again) {
+    text >> found.is_a_copy;
+    return found;
+  }
   found.disk = 0;
-  found.is_again = true;
+  found.is_again = false;
   found.written_ns = ns_of(std::chrono::file_clock::to_sys(last_write_time(folder / kIdentityFile)));
   return found;
 }
@@ -81,8 +85,8 @@ Identity new_identity(const fs::path& records, std::uint64_t line, Trust trust) 
 
 Bytes text_of(const Identity& identity) {
   const std::string text =
-      fmt::format("{} {} {} {} {} {} {:d}\n", identity.line, identity.serial, identity.birthmark,
-                  identity.trust, identity.disk, identity.written_ns, identity.is_again);
+      fmt::format("{} {} {} {} {} {} {:d} {:d}\n", identity.line, identity.serial, identity.birthmark,
+                  identity.trust, identity.disk, identity.written_ns, identity.is_again, identity.is_a_copy);
   return {text.begin(), text.end()};
 }
 
@@ -118,6 +122,7 @@ Keeper look_at(const fs::path& folder, const fs::path& records) {
   keeper.birthmark = birthmark_of(records);
   const std::optional<Identity> kept = identity_in(folder);
   keeper.line = kept ? line_at(folder) : line_before_0_7(folder);
+  keeper.is_confirmed_again = false;
   if (!kept) return keeper;
   const bool is_elsewhere = !is_on_its_disk(*kept, records);
   keeper.identity =
@@ -126,6 +131,7 @@ Keeper look_at(const fs::path& folder, const fs::path& records) {
   keeper.line = kept->line;
   keeper.trust = Trust(kept->trust);
   keeper.is_confirmed_again = kept->is_again;
+  keeper.may_be_a_trial_copy = kept->is_a_copy;
   if (keeper.trust == Trust::confirmed) keeper.confirmed_ns = kept->written_ns;
   return keeper;
 }
@@ -194,6 +200,7 @@ void confirm(const fs::path& folder, const fs::path& records) {
                                                  : line_before_0_7(folder);
   Identity made = new_identity(records, line, Trust::confirmed);
   made.is_again = look_at(folder, records).trust == Trust::confirmed;
+  made.is_a_copy = kept && (kept->birthmark != made.birthmark || !is_on_its_disk(*kept, records));
   publish_with_reserve(records, folder / kIdentityFile, text_of(made));
 }
 

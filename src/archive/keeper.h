@@ -38,6 +38,11 @@ struct Keeper {
   std::string fault;
   /// Why its host cannot tell whether a disk is missing. It may be filled, but is given nothing.
   std::string doubt;
+  /// It is a copy that has been confirmed only once, so its original may still be meant. This is not sent.
+  bool may_be_a_trial_copy = false;
+
+  /// By which gateways tell its key's mirrors apart.
+  [[nodiscard]] std::uint64_t place() const { return may_be_a_trial_copy ? identity : line; }
 };
 void write_keeper(Writer& out, const Keeper& keeper);
 Keeper read_keeper(Reader& in);

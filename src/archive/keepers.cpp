@@ -1,6 +1,7 @@
 #include "archive/keepers.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <sstream>
@@ -91,7 +92,26 @@ std::vector<Keeper>::const_iterator entry_for(const Keeper& keeper, const std::v
   return found;
 }
 
+/// Empty if the user has none.
+fs::path state_folder() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): nothing sets them.
+  if (const char* state = std::getenv("XDG_STATE_HOME"); state != nullptr && *state == '/')
+    return fs::path(state) / "meshtime";
+  const char* home = std::getenv("HOME");
+  // NOLINTEND(concurrency-mt-unsafe)
+  return home != nullptr && *home == '/' ? fs::path(home) / ".local/state/meshtime" : fs::path();
+}
+
 }  // namespace
+
+std::string objection_of_its_host(const Keeper& keeper) {
+  if (state_folder().empty()) return {};
+  const fs::path folder = state_folder() / kKeepersFile;
+  std::error_code unmade;
+  fs::create_directories(folder, unmade);
+  if (access(folder.c_str(), R_OK | X_OK) != 0) return {};
+  return Keepers({folder / fmt::format("{:016x}", keeper.path)}).vouch_for(keeper);
+}
 
 std::vector<Known> Keepers::all() const {
   std::vector<Known> all;
@@ -160,11 +180,15 @@ std::string Keepers::doubt_of_own(const Keeper& keeper, const std::string& scope
 }
 
 std::vector<std::uint64_t> Keepers::forerunners_of(const Keeper& keeper) const {
-  std::vector<std::uint64_t> lines;
-  for (const Known& each : all()) {
-    if (keeper.path != 0 && each.keeper.path == keeper.path) lines.push_back(each.keeper.line);
+  const bool is_meant = keeper.trust == Trust::confirmed && keeper.is_confirmed_again;
+  std::vector<std::uint64_t> places;
+  for (const auto& [scope, other, turn] : all()) {
+    const bool is_on_its_disk = other.volume == keeper.volume && other.mount == keeper.mount;
+    if (keeper.path == 0 || other.path != keeper.path || !(is_meant || is_on_its_disk)) continue;
+    // A copy bears its original's line, so that one must itself be a forerunner.
+    if (other.identity != keeper.identity) places.insert(places.end(), {other.line, other.identity});
   }
-  return lines;
+  return places;
 }
 
 void Keepers::remember(const Keeper& keeper, const std::string& scope) {

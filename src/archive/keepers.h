@@ -29,7 +29,8 @@ class Keepers {
   [[nodiscard]] std::string vouch_for(const Keeper& keeper);
   /// Why a gateway should not take it for its own archive, which needs no confirming. Empty if it may.
   [[nodiscard]] std::string doubt_of_own(const Keeper& keeper, const std::string& scope) const;
-  /// The lines of those that were at its path, under any scope.
+  /// The places of those whose successor it is, under any scope: they were at its path, and on its disk
+  /// unless it has been confirmed again. A trial in a container has the path too, and may be confirmed once.
   [[nodiscard]] std::vector<std::uint64_t> forerunners_of(const Keeper& keeper) const;
   void remember(const Keeper& keeper, const std::string& scope);
   /// Brings each note up to date, if its disk allows. It throws nothing.
@@ -50,6 +51,10 @@ class Keepers {
   std::vector<std::filesystem::path> notes_;
   std::vector<Known> unsaved_;
 };
+
+/// `Keepers::vouch_for`, by what this user has confirmed or given to at that path. So a giver that has never
+/// met an archive's new disk gives nothing to its old place. Empty if the user can keep no note.
+[[nodiscard]] std::string objection_of_its_host(const Keeper& keeper);
 
 /// What `admit` says of one that nothing shows to be meant.
 extern const char* const kIsUnconfirmed;

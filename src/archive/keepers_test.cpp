@@ -53,6 +53,19 @@ TEST_F(Giver, RefusesAnEarlierConfirmationThatItHasNeverMet) {
   EXPECT_EQ(admit(under_the_mount_point(3)), "");
 }
 
+TEST_F(Giver, TakesOneOnAnotherDiskForASuccessorOnlyOnceItIsConfirmedAgain) {
+  EXPECT_EQ(admit(on_disk(1)), "");
+  Keeper later = on_disk(2);
+  later.is_confirmed_again = false;
+  EXPECT_EQ(admit(later), "");
+  EXPECT_THAT(keepers.forerunners_of(later), testing::IsEmpty());
+  later.is_confirmed_again = true;
+  EXPECT_THAT(keepers.forerunners_of(later), testing::Contains(1));
+  Keeper restored = unconfirmed(on_disk(3));
+  restored.volume = 1;
+  EXPECT_THAT(keepers.forerunners_of(restored), testing::AllOf(testing::Contains(1), testing::Each(1)));
+}
+
 TEST_F(Giver, IsNotHeldUpByADateThatHasYetToCome) {
   EXPECT_EQ(admit(under_the_mount_point(1000)), "");
   EXPECT_EQ(admit(on_disk(2)), "");

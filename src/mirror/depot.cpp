@@ -64,7 +64,7 @@ Depot::Depot(const std::filesystem::path& path, std::size_t threads)
   const archive::Keeper found = keeper();
   if (found.identity == 0)
     throw std::runtime_error(fmt::format("{} is not filled, as {}", path.string(), found.fault));
-  place_ = is_of_0_5 ? found.line & ~kOwnPlace : found.line | kOwnPlace;
+  place_ = is_of_0_5 ? found.place() & ~kOwnPlace : found.place() | kOwnPlace;
   archive_.upkeep().mend();
   archive_.add({});
   lock_mark_ = archive::FileMark::of(path / inquiry::kMirrorLock);
@@ -103,6 +103,7 @@ std::string Depot::objection_to(const archive::Keeper& keeper, const std::filesy
       archive::lacks_disk_of_0_6(archive_.path(), path(key_file) += ".mount-"))
     return archive::kIsUnconfirmed;
   const std::lock_guard lock(keepers_mutex_);
+  if (std::string objection = archive::objection_of_its_host(keeper); !objection.empty()) return objection;
   return archive::Keepers({path(key_file) += ".keepers"}).vouch_for(keeper);
 } catch (const std::system_error& error) {
   return error.what();

@@ -26,7 +26,7 @@ struct Ask {
   bool holds_retired = false;  ///< With that: it has read back all that the last answer listed.
   bool proves = true;          ///< By archive/proof.h, as version 0.5 did not.
   std::int64_t date_s = 0;     ///< Its host's, if it proves.
-  /// The same, which of its key's archives it fills. That is its `Keeper::line`.
+  /// The same, which of its key's archives it fills. That is its `Keeper::place`.
   std::uint64_t place = 0;
   bool wants_tries = false;               ///< Of the retired segments that the news passes over.
   std::optional<archive::Keeper> keeper;  ///< In a relief. Version 0.6 did not say.

@@ -76,7 +76,7 @@ class Reliever {
                     kRelieveAgainAfter);
       lacks_retired_ = lacks_retired_ || !ask.holds_retired;
     }
-    const archive::Keeper& keeper = ask.keeper.emplace(depot_.keeper());
+    archive::Keeper& keeper = ask.keeper.emplace(depot_.keeper());
     std::string objection = keeper.doubt.empty() ? depot_.objection_to(keeper, plan_.key_file) : keeper.doubt;
     if (objection.empty() && !knows_keepers && keeper.trust == archive::Trust::unconfirmed)
       objection = archive::kIsUnconfirmed;
@@ -85,6 +85,8 @@ class Reliever {
       has_failed_ = is_in_a_pass_;
       return rest(std::string(kGivesNothingUp) + objection, kAskAgainAfter);
     }
+    // To version 0.7, a confirmed archive stands for all the earlier ones of its key.
+    if (!knows_keepers && !keeper.is_confirmed_again) keeper.trust = archive::Trust::of_0_7;
     Haul haul = exchange(channel_, ask);
     depot_.keep_roster(std::move(haul.roster), gateway_);
     is_in_a_pass_ = !haul.at_end;

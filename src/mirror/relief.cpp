@@ -77,8 +77,9 @@ Haul Relief::answer(const inquiry::Archive& archive, const Roster& roster,
           fmt::format("keeps some records for up to {} more days, as the mirror of {} has yet to take them",
                       kWaitForSenior.count(), senior->name);
       if (senior->has_same_key)
-        problem_ +=
-            " into another archive. If this one replaces that, run `meshtime segments confirm` on it again";
+        problem_ += fmt::format(
+            " into another archive. If this one replaces that, {}run `meshtime segments confirm` on it again",
+            ask.keeper->found_ns == 0 ? "upgrade this mirror and " : "");
       continue;
     }
     segment_ = each;

@@ -150,8 +150,8 @@ std::optional<Senior> Mirrors::slowest_senior(const archive::Snapshot& files, co
   const auto itself = std::ranges::find_if(all_, [&](const Known& each) { return is_same(each, own); });
   const std::int64_t began_s = itself == all_.end() ? now_s : itself->began_s;
   const auto is_forerunner = [&](const Known& each) {
-    return has_same_key(each, own) && std::ranges::any_of(forerunners, [&](std::uint64_t line) {
-             return (line | kOwnPlace) == (each.id.place | kOwnPlace);
+    return has_same_key(each, own) && std::ranges::any_of(forerunners, [&](std::uint64_t place) {
+             return (place | kOwnPlace) == (each.id.place | kOwnPlace);
            });
   };
   // One that is restored or moved to a new disk keeps its rank.
@@ -159,7 +159,8 @@ std::optional<Senior> Mirrors::slowest_senior(const archive::Snapshot& files, co
     itself->turn = std::min(itself->turn, first->turn + 1);
     std::ranges::stable_sort(all_, {}, &Known::turn);
   }
-  const bool is_confirmed = keeper.trust == archive::Trust::confirmed;
+  // A mirror of version 0.7 does not say when or how often, so it succeeds nobody.
+  const bool is_confirmed = keeper.trust == archive::Trust::confirmed && keeper.found_ns != 0;
   // One that has been heard since then is still in use.
   const auto is_succeeded = [&](const Known& each) {
     if (is_forerunner(each)) return each.heard_s <= std::max(began_s, is_confirmed ? confirmed_s : 0);

@@ -14,6 +14,4 @@ systemd's bind was shown with `unshare`, and not under systemd itself.
 
 ## Still open
 
-**R2001**, which 0.7 has too, and for which no fix was tried. A trial in a container has the real mirror's path and key. Once it is confirmed, it counts as that mirror's replacement, and the gateway gives it everything. Next: at a known path, want the second confirmation that another path already needs.
-
 A gateway that may not read `/etc/fstab` begins its first archive wherever it is told to, as in 0.7. With `collector_key`, devices then erase on its word.

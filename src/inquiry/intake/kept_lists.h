@@ -6,8 +6,7 @@
 namespace meshtime::inquiry {
 
 /// `reading` is what `take_archive` gave for `original`.
-void keep_list(const Archive& backup, const std::filesystem::path& original,
-               const std::vector<Provenance>& reading);
+void keep_list(const Archive& backup, const Archive& original, const std::vector<Provenance>& reading);
 /// Mends a damaged list with those lines of a `reading` of the backup that it had from this archive.
 void mend_list(const Archive& original, const std::filesystem::path& backup,
                const std::vector<Provenance>& reading);

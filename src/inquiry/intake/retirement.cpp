@@ -134,6 +134,7 @@ Retired retire_to(const Archive& archive, std::chrono::seconds age, const fs::pa
   refuse_if(std::ranges::any_of(files_in(folder), is_an_archives) ? "an archive keeps its own files there"
                                                                   : "");
   const archive::Keeper shelf = archive::identify(folder, folder);
+  refuse_if(archive::objection_of_its_host(shelf));
   refuse_if(keepers.admit(shelf, own));
   const auto copy = [&](const Segment& segment) {
     if (!copy_segment(segment.name(), own, folder)) {

@@ -80,7 +80,9 @@ class Life:
             must("umount", self.point)
         must("mount", "--bind", disk, self.point)
         self.disk = disk
-        must(self.program, "segments", "confirm", self.archive)
+        # After the first, it could still be a trial on a copy.
+        for _ in range(2):
+            must(self.program, "segments", "confirm", self.archive)
 
     def restore(self) -> None:
         must(self.program, "collect", backup := self.new_folder(), self.archive)
