@@ -44,6 +44,23 @@ TEST(Salvage, AHolderSoonHasItsCopiesAgain) {
   EXPECT_EQ(mesh.fewest_disks(issued), 3);
 }
 
+TEST(Salvage, AFarCopyThatNobodySendsAgainIsNotReportedForEver) {
+  LogMesh mesh(28, 1, {}, 2);
+  mesh.survey();
+  mesh.run(kClearWithin);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.run(kClearWithin);
+  const DeviceId far = mesh.holders_of(issued).back();
+  ASSERT_GE(far, 20U);
+  mesh.is_parted = [](DeviceId one, DeviceId other) { return (one < 10) != (other < 10); };
+  mesh.salvage(far, [](ByteView key) { return key[0] == 'E' && parse_place(key).value().log.device == 0; });
+  mesh.stamp_many(far, 1);
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(mesh.report(far).damaged, 1U);
+  mesh.run(11 * kClearWithin);
+  EXPECT_EQ(mesh.report(far).damaged, 0U);
+}
+
 TEST(Unreadable, AtAStartHidesNoLogAndNoSavedState) {
   LogMesh mesh(4);
   const std::vector<StampResult> issued = stamp_alone(mesh, 10);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "device/log/exchange/scrubber.h"
+#include "device/log/store/log_state.h"
 #include "device/log/test_mesh.h"
 
 namespace meshtime {
@@ -150,6 +151,31 @@ TEST(Room, AStuckNeighboursAlarmsLeaveSomeForReadingsAndForOthersAlarms) {
   for (int left = 100'000; left > 0 && mesh.alarm(0).first.copies == 3; --left) mesh.sent.clear();
   EXPECT_EQ(stamp_heavily(mesh, 1, 20).error, "");
   EXPECT_EQ(mesh.alarm(2).first.copies, 3);
+}
+
+TEST(Room, RestartsDoNotRenewAStuckNeighboursShareButRoomDoes) {
+  LogMesh mesh(3);
+  mesh.nodes[1].capacity = 4 << 20;
+  for (int start = 0; start < 30; ++start) {
+    for (int left = 100'000; left > 0 && mesh.alarm(0).first.copies == 3; --left) mesh.sent.clear();
+    mesh.start(1);
+    mesh.run(20 * kSecond);
+  }
+  EXPECT_EQ(stamp_heavily(mesh, 1, 20).error, "");
+  EXPECT_EQ(mesh.alarm(2).first.copies, 3);
+  const auto squeezed_in = [&] {
+    std::uint64_t bytes = 0;
+    for (const auto& [key, value] : mesh.nodes[1].disk.rows) {
+      if (bytes_of(key)[0] == static_cast<std::uint8_t>(Table::index))
+        bytes += decode_log_state(value).value().squeezed_in;
+    }
+    return bytes;
+  };
+  EXPECT_GT(squeezed_in(), 0U);
+  mesh.nodes[1].capacity = 64 << 20;
+  mesh.stamp_many(1, 1);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  EXPECT_EQ(squeezed_in(), 0U);
 }
 
 TEST(Room, AFailingDiskIsCalledFullOnlyIfItHasNone) {

@@ -5,7 +5,7 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kIndexVersion = 6;
+constexpr std::uint8_t kIndexVersion = 7;
 constexpr std::size_t kMaxWay = 32;
 
 constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &LogState::erased,
@@ -13,7 +13,8 @@ constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &Log
                                 &LogState::released,  &LogState::withdrawn, &LogState::spared,
                                 &LogState::entrusted, &LogState::urgent,    &LogState::past_ration};
 /// How many of them each version has, from version 3 on.
-constexpr std::array<std::size_t, kIndexVersion - 2> kSetsInVersion{6, 9, 11, kSavedSets.size()};
+constexpr std::array<std::size_t, kIndexVersion - 2> kSetsInVersion{6, 9, 11, kSavedSets.size(),
+                                                                    kSavedSets.size()};
 /// It kept 48, and some of those may have joined since.
 constexpr std::size_t kManyRangesInVersion3 = 24;
 
@@ -118,14 +119,15 @@ void LogState::spare(const RangeSet& places) {
 Row index_row(const LogId& log, const LogState& state) {
   Writer out;
   out.reserve(128);
-  // Few rows need the last set, and the rest stay legible to the tools of 0.7.
-  const std::uint8_t version = state.past_ration.empty() ? 5 : kIndexVersion;
+  // Few rows need the last set or what follows it, and the rest stay legible to the tools of 0.7.
+  const std::uint8_t version = state.past_ration.empty() && state.squeezed_in == 0 ? 5 : kIndexVersion;
   out.byte(version);
   for (const std::uint64_t field :
        {state.order, state.end, state.bytes, state.checkpoint, state.linked, state.keys})
     out.varint(field);
   out.raw(state.head);
   for (const auto set : std::span(kSavedSets).first(kSetsInVersion.at(version - 3U))) (state.*set).write(out);
+  if (version == kIndexVersion) out.varint(state.squeezed_in);
   out.varint(state.copies.size());
   for (const Copy& copy : state.copies) {
     out.varint(copy.device);
@@ -163,6 +165,7 @@ std::optional<LogState> decode_log_state(ByteView value) {
   state.head = in.array<32>();
   for (const auto set : std::span(kSavedSets).first(kSetsInVersion.at(version - 3U)))
     state.*set = RangeSet::read(in);
+  if (version == kIndexVersion) state.squeezed_in = in.varint();
   state.may_be_cut = version == 3 && state.stored.ranges().size() >= kManyRangesInVersion3;
   state.copies.resize(in.varint(kMaxCopies));
   for (Copy& copy : state.copies) {

@@ -72,6 +72,8 @@ struct LogState {
   RangeSet urgent;  ///< Alarms that are still pressed on.
   Uptime alarm_at;  ///< When the last of those came, in this start.
   RangeSet entrusted;  ///< This device signed for these, and their issuer has not said that they have left.
+  std::uint64_t squeezed_in =
+      0;  ///< Of the `bytes` of another's, those that came since the disk has had no room.
 
   // These are kept for the device's own logs.
   Digest head{};           ///< The hash of entry `end` - 1.

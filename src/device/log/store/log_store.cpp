@@ -185,6 +185,11 @@ void LogStore::probe() {
 
 void LogStore::run() {
   room_.run();
+  if (room_.has_recovered()) {
+    for (const auto& [log, state] : logs_) {
+      if (state.squeezed_in > 0) update(log, [](LogState& changed) { changed.squeezed_in = 0; });
+    }
+  }
   const bool is_overdue =
       context_.disk.has_stalled(context_.now) || (!loaded_ && context_.now.ns > DiskQueue::kStalledAfter);
   // After a pause, the disk's answer may only be next in line.
@@ -324,6 +329,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   state.order = order_with(state, open.entry);
   state.last_put = ++puts_;
   state.bytes += put.bytes;
+  if (!own && room_.was_crowded_out()) state.squeezed_in += put.bytes;
   if (!came_back) room_.note_new(log.device, put.bytes);
   // After a crash, only the entries beyond the saved row's end are looked into.
   const bool would_be_missed = open.entry.is_urgent() && place.first < state.end;

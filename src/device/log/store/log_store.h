@@ -203,9 +203,7 @@ class LogStore {
   void update(const LogId& log, const std::function<void(LogState&)>& change);
   void save(const LogId& log, LogState& state);
   void save_all();
-  void count_in(const LogId& log, const LogState& state, bool in) {
-    room_.count(log.device, state.bytes, in);
-  }
+  void count_in(const LogId& log, const LogState& state, bool in) { room_.count(log.device, state, in); }
   [[nodiscard]] bool is_own_stamps(const LogId& log) const {
     return log.device == context_.self() && log.stream == Stream::stamps;
   }

@@ -23,9 +23,10 @@ std::uint64_t left_of(std::uint64_t limit, std::uint64_t used) { return limit - 
 
 }  // namespace
 
-void StoreRoom::count(DeviceId issuer, std::uint64_t bytes, bool in) {
+void StoreRoom::count(DeviceId issuer, const LogState& log, bool in) {
   const auto count = [&](Usage& usage) {
-    usage.bytes = in ? usage.bytes + bytes : usage.bytes - bytes;
+    usage.bytes = in ? usage.bytes + log.bytes : usage.bytes - log.bytes;
+    usage.squeezed_in = in ? usage.squeezed_in + log.squeezed_in : usage.squeezed_in - log.squeezed_in;
     usage.logs = in ? usage.logs + 1 : usage.logs - 1;
   };
   count(usage_[issuer]);
@@ -37,12 +38,10 @@ void StoreRoom::note_new(DeviceId issuer, std::uint64_t bytes) {
     usage_[issuer].*field += bytes;
     if (issuer != context_.self()) lent_.*field += bytes;
   }
-  if (issuer != context_.self() && was_crowded_out_) squeezed_in_[issuer] += bytes;
 }
 
 void StoreRoom::run() {
   was_crowded_out_ = is_crowded_out();
-  if (!squeezed_in_.empty() && !has_less_free_than(for_own_stamps())) squeezed_in_.clear();
   if (context_.now - lately_from_ < kRateSpan) return;
   counted_from_ = std::exchange(lately_from_, context_.now);
   for (auto& [issuer, usage] : usage_) usage.came = std::exchange(usage.came_lately, 0);
@@ -77,11 +76,14 @@ bool StoreRoom::is_crowded_out() const {
   return has_less_free_than(std::max(for_own_stamps() * 3 / 4, for_alarms()));
 }
 
+bool StoreRoom::has_recovered() const {
+  return lent_.squeezed_in > 0 && context_.disk.free_bytes() && !has_less_free_than(for_own_stamps());
+}
+
 // A stuck or lying neighbour must leave room for the device's own readings, and for others' alarms.
 bool StoreRoom::has_room_for_an_alarm_of(DeviceId issuer) const {
-  const auto taken = squeezed_in_.find(issuer);
-  return !is_crowded_out() || (!has_less_free_than(for_alarms() / 2) &&
-                               (taken == squeezed_in_.end() || taken->second < for_alarms() / 4));
+  return !is_crowded_out() ||
+         (!has_less_free_than(for_alarms() / 2) && usage_of(issuer).squeezed_in < for_alarms() / 4);
 }
 
 bool StoreRoom::takes(const OpenedEntry& open, bool archived, bool is_new_log) const {

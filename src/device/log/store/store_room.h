@@ -5,6 +5,7 @@
 
 #include "device/log/context.h"
 #include "device/log/requests.h"
+#include "device/log/store/log_state.h"
 
 namespace meshtime {
 
@@ -22,11 +23,16 @@ class StoreRoom {
 
   StoreRoom(const Context& context, CopyLimits limits) : context_(context), limits_(limits) {}
 
-  /// A log of so many bytes is added, or taken away.
-  void count(DeviceId issuer, std::uint64_t bytes, bool in);
+  /// A log is added, or taken away.
+  void count(DeviceId issuer, const LogState& log, bool in);
   /// So many of those bytes have just come.
   void note_new(DeviceId issuer, std::uint64_t bytes);
   void run();
+
+  /// As of the last run, as the log that grows is counted out meanwhile. Copies then count as `squeezed_in`.
+  [[nodiscard]] bool was_crowded_out() const { return was_crowded_out_; }
+  /// Some do, and the disk is known to have room again.
+  [[nodiscard]] bool has_recovered() const;
 
   /// Whether a copy of this entry is within the limits. One that is `archived` must leave so much room that
   /// nothing is erased for its sake. The last of each limit is for alarms.
@@ -47,6 +53,7 @@ class StoreRoom {
   struct Usage {
     std::uint64_t bytes = 0;
     std::size_t logs = 0;
+    std::uint64_t squeezed_in = 0;
     std::uint64_t came = 0;         ///< Since `counted_from_`,
     std::uint64_t came_lately = 0;  ///< and since `lately_from_`.
   };
@@ -71,8 +78,6 @@ class StoreRoom {
   CopyLimits limits_;
   std::map<DeviceId, Usage> usage_;
   Usage lent_;
-  std::map<DeviceId, std::uint64_t> squeezed_in_;  ///< The bytes of each issuer's since it `is_crowded_out`.
-  /// As of the last run. `note_new` cannot ask, as the log that grows is counted out meanwhile.
   bool was_crowded_out_ = false;
   Uptime counted_from_ = context_.now;
   Uptime lately_from_ = context_.now;
