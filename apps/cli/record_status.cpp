@@ -51,7 +51,7 @@ void print_records(const LogReport& log) {
   print_row("Copies owed", fmt::format("{} entries on neighbours, and {} far away", log.short_of_copies,
                                        log.short_of_far_copy));
   print_row("Exposed", log.exposed == 0
-                           ? "none: all its stamps are clear of a fall"
+                           ? "none, by what was said in the last minutes; `meshtime get` asks afresh"
                            : fmt::format("{} entries that one fall could take, the oldest for {} s",
                                          log.exposed, whole_seconds(log.exposed_for)));
   if (log.issued_short + log.in_doubt > 0) {

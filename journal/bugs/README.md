@@ -54,6 +54,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
 - [Survey feet were planned as metres](lab/survey-feet-were-planned-as-metres.md)
 - [The planner misread ordinary drawings, and exited 0](lab/planner-misreads-drawings.md)
+- [Two storms that never finished](lab/storms-that-never-finished.md)
 - [U43: An emulated gateway did not show its earlier alarms again](lab/an-emulated-gateway-forgot-its-alarms.md)
 - [X1: mines with channels did not have to mend](lab/x1-mines-with-channels-need-not-mend.md)
 - [X2: the checker accepted a mine that never has a time](lab/x2-checker-accepts-a-mine-with-no-time.md)
@@ -162,10 +163,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A gateway with a new key got no alarm from beyond a fall](operating/a-new-gateway-key-parted-the-cable.md)
 - [A killed `segments retire` left a shelf that was refused](operating/a-killed-retire-spoils-its-shelf.md)
 - [A list undid a move that only a merged branch had made](operating/a-list-undid-a-move-after-a-fork.md)
+- [A lost copy was reported for ever](operating/a-lost-copy-was-reported-for-ever.md)
 - [A merge revives a revoked key, or shuts a live one out](operating/merge-revives-a-revoked-key.md)
 - [A merge takes a device out of its zone](operating/merge-takes-a-device-out-of-its-zone.md)
 - [A mirror began an archive for another authority](operating/mirror-began-an-archive-for-another-authority.md)
 - [A misspelt zone or an old list left a dead device out of a GO](operating/a-slip-in-a-zone-gave-a-go.md)
+- [A mounted subvolume was called missing](operating/a-mounted-subvolume-was-called-missing.md)
+- [A moved archive could not mend its list of sources](operating/a-moved-archive-could-not-mend-its-sources.md)
 - [A new number parts two gateways, or strands a device](operating/merge-parts-two-gateways.md)
 - [A new spare made a fork that nobody could merge](operating/a-new-spare-made-a-fork-for-good.md)
 - [A page that was opened with no daemon gave zeros](operating/a-page-with-no-daemon-gave-zeros.md)
@@ -261,6 +265,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [O901: A vehicle that a neighbour still heard was called dead](operating/o901-a-vehicle-was-called-dead.md)
 - [O991: a shared backup cannot mend a list of sources](operating/o991-shared-backup-cannot-mend-sources.md)
 - [O1400: A vehicle never called a far copy clear](operating/o1400-a-vehicle-never-said-clear.md)
+- [O2811: A damaged segment needs room in the temporary folder](operating/o2811-a-damaged-segment-needs-room.md)
+- [O2850 to O2852: Reports that ask nobody](operating/reports-that-ask-nobody.md)
 - [One damaged file kept later ones from being attached](operating/damaged-file-stopped-attaching.md)
 - [One gateway had a sound device flagged in others' names](operating/hearsay-replaced-own-reports.md)
 - [One gateway hid every newcomer](operating/one-gateway-hid-newcomers.md)
@@ -365,6 +371,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [An open file that was cut short streamed in silence](records/cut-file-streamed-in-silence.md)
 - [An upgraded mirror relieved a gateway of 0.6 unguarded](records/upgraded-mirror-emptied-an-old-gateway.md)
 - [Devices erased the last copy on the word of a list](records/erased-on-a-list.md)
+- [Each restart renewed a stuck neighbour's share](records/each-restart-renewed-a-stuck-neighbours-share.md)
 - [Exposure was understated after the loss of an issuer or its disk](records/exposure-after-a-loss-is-understated.md)
 - [H326: A liar's many starts kept its neighbours busy](records/h326-many-starts.md)
 - [Half of a pair counted as a far copy after a restart](records/half-a-pair-counted-after-a-restart.md)
@@ -504,7 +511,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [R781: A fall near a gateway at its limit takes old stamps](records/r781-fall-near-a-gateway-at-its-limit.md)
 - [R990: records are given up to an unmounted folder on its first use](records/r990-first-use-of-an-unmounted-folder.md)
 - [R1900: A first run gave records to a mount point that nothing listed](records/r1900-first-run-under-an-unlisted-mount-point.md)
+- [R2001: A trial that was confirmed once passed for the mirror's successor](records/r2001-a-confirmed-trial-passed-for-a-successor.md)
 - [R2003: A fall near a busy gateway took old stamps](records/r2003-fall-near-a-busy-gateway.md)
+- [R2810: Freeing can leave one copy](records/r2810-freeing-can-leave-one-copy.md)
 - [Readers guessed wrongly where a commit ended](records/half-of-a-commit.md)
 - [Readings took the room that was kept for alarms](records/readings-took-the-room-for-alarms.md)
 - [Records were given up to a disk that was not mounted](records/given-up-to-an-unmounted-disk.md)
@@ -535,6 +544,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [With three gateways, a failed archive still made stamps clear](records/third-gateway-hides-a-failed-archive.md)
 - [`collect --free` erased an alarm that a gateway was still owed](records/freed-alarm-never-crosses-the-cut.md)
 - [`collect --free` kept an alarm from the surface, and exited 0](records/freed-before-delivery.md)
+- [`collect` gave records to the old place of a moved archive](records/the-old-place-of-a-moved-archive.md)
 - [`get` counted a copy that was never kept](records/get-counts-a-copy-that-was-never-kept.md)
 - [`get` said clear of an archive that was gone](records/clear-on-a-word-from-before-the-request.md)
 
@@ -741,6 +751,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A guess at what an excerpt hides could be confirmed](verdicts/hidden-statements-were-not-salted.md)
 - [A late retry convicted a sound device of backdating](verdicts/late-retry-is-called-backdated.md)
 - [A later try stood for its event](verdicts/retry-stands-for-the-event.md)
+- [A merge lost the dates of keys and places](verdicts/a-merge-lost-the-dates-of-keys-and-places.md)
 - [A new gateway's note stood for the unit that it replaced](verdicts/new-units-note-stood-for-the-old.md)
 - [A rename changed who stamped an event](verdicts/renaming-changes-who-stamped.md)
 - [A replaced unit was audited as a clone](verdicts/replaced-unit-is-called-a-clone.md)
@@ -765,6 +776,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [An archive's loss made its whole backup incomplete](verdicts/mending-spoilt-a-whole-backup.md)
 - [An honest bundle of 0.5 was refused for a mark in a name](verdicts/old-bundle-with-a-pasted-name.md)
 - [An unread gateway was counted as read](verdicts/unread-gateway-is-counted-as-read.md)
+- [An unread old unit passed a timeline](verdicts/an-unread-old-unit-passed-a-timeline.md)
 - [Another archive stood for a gateway's](verdicts/another-archive-stood-for-a-gateway.md)
 - [Bundles went wrong for a device that a merge had renumbered](verdicts/renumbered-devices-in-bundles.md)
 - [Control codes in names reached the terminal](verdicts/place-reverses-the-time-beside-it.md)

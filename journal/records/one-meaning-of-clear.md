@@ -59,5 +59,5 @@ With the fixes taken out again, the audits found 223 false `clear`s in the broke
 ## Still open
 
 - **A far holder that turns liar** is believed about new batches until its next proof: about a minute on mains. One audit with four such liars found nine reports too low. `get` is not fooled. A proof of each batch would double the journeys.
-- **Two copies after a restart at a tunnel's end** did not recur in 48 simulated restarts among sleepers at 15% loss, half of them on empty disks. Waiting longer for the neighbours that the disk names would put a survivor's stamps in doubt, so that was not built.
+- **Two copies after a restart at a tunnel's end** did not recur in 48 simulated restarts among sleepers at 15% loss, half of them on empty disks. Waiting longer for the neighbours that the disk names would put a survivor's stamps in doubt, so that was not built. The one sighting took a minute to meet a second neighbour, which is [S982](../../tests/bugs/open/S982.toml).
 - **A mine just longer than a fall** still proves nothing. Coordinates could, but its roster has none. Dropping the margin where links are exactly regular would help only simulated mines. Neither was built.

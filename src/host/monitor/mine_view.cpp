@@ -57,7 +57,10 @@ class Judge {
     discount_faulty_accusers();
     list_neighbours();
     mine_.tolerated_faults = roster_.rules().tolerated_faults;
-    mine_.has_one_outlet = RosterCounts::of(roster_, gateway_).has_one_outlet();
+    const RosterCounts counts = RosterCounts::of(roster_, gateway_);
+    mine_.has_one_outlet = counts.has_one_outlet();
+    const bool is_surveyed =
+        std::ranges::any_of(views_, [&](const auto& one) { return !roster_.links(one.first).empty(); });
     mine_.knows_links = report_.listening_for >= kNeighboursNamed;
     mine_.gateway = name_of(gateway_);
     mine_.archiving = report_.archiving;
@@ -73,6 +76,8 @@ class Judge {
       find(kProblemNames.at(static_cast<std::size_t>(problem)), devices, what, remedy);
     }
     for (auto& [device, view] : views_) count(std::move(view));
+    mine_.rests_on_lists =
+        !is_surveyed && !counts.is_small_mine() && (counts.gateways < 2 || mine_.backlog > 0);
     judge_falls();
     std::ranges::stable_sort(mine_.findings, std::greater(), &Finding::alarm);
     std::ranges::sort(mine_.devices, [](const DeviceView& a, const DeviceView& b) {
@@ -661,10 +666,13 @@ std::string MineView::records() const {
     text +=
         ". The mine is no longer than a fall and has one gateway, so even its archived stamps count as "
         "exposed";
-  return fmt::format("{}. Oldest stamp exposed to a fall: {}.", text,
-                     oldest_exposed > 0 ? age_text(oldest_exposed)
-                     : unheard > 0      ? "none that is known"
-                                        : "none");
+  return fmt::format(
+      "{}. Oldest stamp exposed to a fall: {}.", text,
+      oldest_exposed > 0 ? age_text(oldest_exposed)
+      : rests_on_lists
+          ? "none that is known, but only `meshtime roster survey` can prove how far apart the copies lie"
+      : unheard > 0 ? "none that is known"
+                    : "none");
 }
 
 bool MineView::has(std::string_view kind) const {

@@ -113,6 +113,7 @@ struct MineView {
   std::uint64_t backlog = 0;  ///< Of the devices that report. That of the others is unknown.
   Nanos oldest_waiting = 0;
   bool has_one_outlet = false;      ///< See `RosterCounts`.
+  bool rests_on_lists = false;      ///< No survey shows where far copies lie, and some stamps need those.
   Nanos oldest_exposed = 0;         ///< Of their stamps that one fall could still take.
   std::size_t unheard = 0;          ///< Those others.
   std::optional<Nanos> drains_in;   ///< The latest of the long backlogs that shrink.

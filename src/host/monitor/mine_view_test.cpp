@@ -487,6 +487,16 @@ TEST_F(MineViewTest, AStampThatIsExposedForOverAMinuteIsNotHealthy) {
   EXPECT_THAT(to_prometheus(metrics), HasSubstr("\nmeshtime_mine_oldest_exposed_seconds 64"));
 }
 
+TEST_F(MineViewTest, WithNoSurveyItDoesNotVouchForFarCopies) {
+  std::vector<RosterEntry> entries;
+  for (DeviceId device = 0; device < 2 * kDevicesInAFall; ++device)
+    entries.push_back({.key = test_key(device).public_key, .gateway = device == 0});
+  update(open_roster(build_roster(test_key(~0U), {}, entries)));
+  EXPECT_THAT(view().records(), HasSubstr("only `meshtime roster survey` can prove"));
+  update(authority.survey(*roster, {{0, {1}}, {1, {0}}}));
+  EXPECT_THAT(view().records(), testing::Not(HasSubstr("survey")));
+}
+
 TEST_F(MineViewTest, ASmallMineWithOneArchiveSaysWhyItsStampsAreExposedAndStaysHealthy) {
   update(RosterAuthority(test_key(~0U), TrueTime{}).revoke(*roster, std::vector<DeviceId>{4}));
   report.devices.pop_back();

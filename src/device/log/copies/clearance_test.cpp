@@ -25,6 +25,25 @@ TEST(Clear, IsNotSaidOfAnArchiveThatHasJustDiedOrBeenRestored) {
   }
 }
 
+TEST(Clear, DISABLED_IsNotReportedOfAnArchiveThatHasJustDied) {
+  LogMesh mesh(8, 1, {0, 7}, 3);
+  mesh.run(kClearWithin);
+  mesh.await(mesh.stamp(3));
+  mesh.run(10 * kSecond);
+  ASSERT_EQ(mesh.report(3).exposed, 0U);
+  mesh.stop(7);
+  mesh.run(20 * kSecond);
+  EXPECT_EQ(mesh.report(3).exposed, 1U) << "it still counts the dead gateway";
+}
+
+TEST(Clear, DISABLED_IsNotReportedOfALoopThatWasBrokenBeforeAnySurvey) {
+  LogMesh mesh(28, 1, {}, 2);
+  mesh.run(2 * kClearWithin);
+  mesh.await(mesh.stamp(0));
+  mesh.run(2 * kClearWithin);
+  EXPECT_EQ(mesh.report(0).exposed, 1U) << "it goes by lists of neighbours";
+}
+
 TEST(Clear, OfManyStampsInARowCostsFewJourneysAndAtOnceCostsNone) {
   LogMesh mesh(8, 1, {0, 7}, 3);
   mesh.run(kClearWithin);
