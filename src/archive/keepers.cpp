@@ -33,6 +33,7 @@ std::vector<Known> read_note(const fs::path& note) {
     Known next;
     if (!(words >> next.scope >> next.keeper.line >> next.keeper.identity >> next.keeper.volume)) continue;
     words >> next.keeper.path >> next.keeper.mount >> next.keeper.confirmed_ns >> next.turn;
+    if (!(words >> next.keeper.is_confirmed_again)) next.keeper.is_confirmed_again = false;
     all.push_back(next);
   }
   return all;
@@ -41,8 +42,8 @@ std::vector<Known> read_note(const fs::path& note) {
 std::string text_of(const std::vector<Known>& all) {
   std::string text;
   for (const auto& [scope, each, turn] : all) {
-    text += fmt::format("{} {} {} {} {} {} {} {}\n", scope, each.line, each.identity, each.volume, each.path,
-                        each.mount, each.confirmed_ns, turn);
+    text += fmt::format("{} {} {} {} {} {} {} {} {:d}\n", scope, each.line, each.identity, each.volume,
+                        each.path, each.mount, each.confirmed_ns, turn, each.is_confirmed_again);
   }
   return text;
 }
@@ -180,13 +181,17 @@ std::string Keepers::doubt_of_own(const Keeper& keeper, const std::string& scope
 }
 
 std::vector<std::uint64_t> Keepers::forerunners_of(const Keeper& keeper) const {
-  const bool is_meant = keeper.trust == Trust::confirmed && keeper.is_confirmed_again;
+  // Whatever it succeeds, so does one that is restored in its place.
+  bool is_meant = keeper.trust == Trust::confirmed && keeper.is_confirmed_again;
+  std::vector<Known> known = all();
+  std::ranges::reverse(known);
   std::vector<std::uint64_t> places;
-  for (const auto& [scope, other, turn] : all()) {
-    const bool is_on_its_disk = other.volume == keeper.volume && other.mount == keeper.mount;
-    if (keeper.path == 0 || other.path != keeper.path || !(is_meant || is_on_its_disk)) continue;
-    // A copy bears its original's line, so that one must itself be a forerunner.
-    if (other.identity != keeper.identity) places.insert(places.end(), {other.line, other.identity});
+  for (const auto& [scope, other, turn] : known) {
+    // A copy bears its original's line, so its own entry does not count.
+    if (keeper.path == 0 || other.path != keeper.path || other.identity == keeper.identity) continue;
+    if (!is_meant && (other.volume != keeper.volume || other.mount != keeper.mount)) continue;
+    places.insert(places.end(), {other.line, other.identity});
+    is_meant = is_meant || other.is_confirmed_again;
   }
   return places;
 }

@@ -64,6 +64,10 @@ TEST_F(Giver, TakesOneOnAnotherDiskForASuccessorOnlyOnceItIsConfirmedAgain) {
   Keeper restored = unconfirmed(on_disk(3));
   restored.volume = 1;
   EXPECT_THAT(keepers.forerunners_of(restored), testing::AllOf(testing::Contains(1), testing::Each(1)));
+  later.identity = 4;
+  EXPECT_EQ(admit(later), "");
+  restored.volume = later.volume;
+  EXPECT_THAT(keepers.forerunners_of(restored), testing::IsSupersetOf({1, 2}));
 }
 
 TEST_F(Giver, IsNotHeldUpByADateThatHasYetToCome) {

@@ -11,6 +11,8 @@ Every new archive is told to run `segments confirm`, so one confirmation cannot 
 | runs 0.8, and the gateway 0.7 | to 0.7, any confirmed archive stands for all of its key's | one that is confirmed once is sent as 0.7's plain kind |
 | runs 0.7, and the gateway 0.8 | it tells no dates, which read as "confirmed again, just now" | such a mirror succeeds nobody. Nor does a confirmation that 0.7 wrote count as a second |
 
+**A wrong first fix** looked only at the keeper itself. A drawn life moved twice and then restored, and the gateway waited for the first disk's archive. So the note says who was confirmed again, and one that is restored in its place succeeds the same ones.
+
 **Weighed, and not built.** Let a copy at the same path take over at once, as that is how a disk is replaced. But a container on a snapshot of the volume looks just the same, and a wait costs less than a loss.
 
 **Cost.** After a move to another disk, the gateway keeps its records up to 30 days longer, and the mirror says so, until the operator confirms again. A restore in place needs nothing.

@@ -43,6 +43,8 @@ def case(folder: Path) -> None:
     until(lambda: "afterwards" in archived(new) and noted_s(new) > now_s, "the new archive")
 
     text("collect", archive, mine.archives[0], new)
-    done = run(programs.BUILD / "bin/meshtime", "timeline", archive, "--from", f"@{fall_s - 1}", "--to", f"@{fall_s + 9}")
+    done = run(programs.BUILD / "bin/meshtime", "timeline", archive, "--from", f"@{fall_s - 1}",
+               "--to", f"@{fall_s + 9}")
     assert "shot" in done.stdout and "roof cracks" not in done.stdout, done
-    require(done.returncode == 1, f"the timeline lacks a stamp of the old unit, and exits {done.returncode}: {done.stderr}")
+    require(done.returncode == 1,
+            f"the timeline lacks a stamp of the old unit, and exits {done.returncode}: {done.stderr}")

@@ -15,7 +15,8 @@ def case(folder: Path) -> None:
     mine.settle()
     mine.stamp(2, "roof fall")
     if CONTROL:
-        until(lambda: "roof fall" in archived(mine.archives[0]) and status(mine.devices[2])["backlog"] == 0, "the upload")
+        until(lambda: "roof fall" in archived(mine.archives[0]) and status(mine.devices[2])["backlog"] == 0,
+              "the upload")
     text("collect", confirmed(folder / "laptop"), *mine.devices, "--key", mine.collector, "--free")
     shutil.rmtree(folder / "laptop")
     mine.stop()
