@@ -17,4 +17,4 @@ Every new archive is told to run `segments confirm`, so one confirmation cannot 
 
 **Cost.** After a move to another disk, the gateway keeps its records up to 30 days longer, and the mirror says so, until the operator confirms again. A restore in place needs nothing.
 
-**Tests.** In `tests/bugs/storage`: `confirmed_trial_in_a_container_empties_the_gateway.py`, `trial_empties_a_gateway_during_an_upgrade.py` and `trial_of_0_7_empties_an_upgraded_gateway.py`. The drawn lives now confirm a new disk twice.
+**Tests.** In `tests/bugs/storage`: `confirmed_trial_in_a_container_empties_the_gateway.py`, `trial_empties_a_gateway_during_an_upgrade.py` and `trial_of_0_7_empties_an_upgraded_gateway.py`. Four earlier cases that move a mirror's archive now confirm it twice.

@@ -488,9 +488,9 @@ TEST_F(MineViewTest, AStampThatIsExposedForOverAMinuteIsNotHealthy) {
 }
 
 TEST_F(MineViewTest, WithNoSurveyItDoesNotVouchForFarCopies) {
-  std::vector<RosterEntry> entries;
-  for (DeviceId device = 0; device < 2 * kDevicesInAFall; ++device)
-    entries.push_back({.key = test_key(device).public_key, .gateway = device == 0});
+  std::vector<RosterEntry> entries(2 * kDevicesInAFall);
+  for (DeviceId device = 0; device < entries.size(); ++device)
+    entries[device] = {.key = test_key(device).public_key, .gateway = device == 0};
   update(open_roster(build_roster(test_key(~0U), {}, entries)));
   EXPECT_THAT(view().records(), HasSubstr("only `meshtime roster survey` can prove"));
   update(authority.survey(*roster, {{0, {1}}, {1, {0}}}));

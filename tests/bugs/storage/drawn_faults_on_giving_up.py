@@ -113,7 +113,9 @@ class History:
         must("umount", self.folder / name)
         must("mount", "--bind", disk, self.folder / name)
         self.disks[name] = disk
-        text("segments", "confirm", self.folder / name / "all")
+        # After the first, a mirror's archive could still be a trial's. A shelf needs only one.
+        for _ in range(2 if name == "srv" else 1):
+            text("segments", "confirm", self.folder / name / "all")
 
     def right(self, fault: str, job: str) -> None:
         giver = self.archive if job == "retire" else self.gateway

@@ -67,7 +67,9 @@ def case(folder: Path) -> None:
     must("mount", "--bind", disk, outside / "srv")
     if not CONTROL:
         (root / "etc/fstab").write_text(f"LABEL=archive {home / 'srv'} ext4 nofail 0 2\n")
-    assert there("segments", "confirm", archive)[0] == 0
+    # After the first, it could still be a trial.
+    for _ in range(2):
+        assert there("segments", "confirm", archive)[0] == 0
     a_day(mine, "tuesday")
     until(relieved, "the relief by the new disk")
 

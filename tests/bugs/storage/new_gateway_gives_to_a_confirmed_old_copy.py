@@ -43,7 +43,9 @@ def case(folder: Path) -> None:
     must("mount", "--bind", disk, point)
     (folder / "fstab").write_text(f"LABEL=archive {point} ext4 nofail 0 2\n")
     must("mount", "--bind", folder / "fstab", "/etc/fstab")
-    text("segments", "confirm", point / "archive")
+    # After the first, it could still be a trial.
+    for _ in range(2):
+        text("segments", "confirm", point / "archive")
     if not CONTROL:
         mine.stop(0)
         shutil.rmtree(mine.archives[0])

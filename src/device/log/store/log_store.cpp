@@ -94,6 +94,11 @@ void take_in(LogState& state, const LogState& read) {
   if (state.keys > 0 || read.keys > 0 || read.keys_in_doubt_from) state.keys_in_doubt_from = 0;
 }
 
+void add_bytes(LogState& state, std::uint64_t bytes, bool own, const StoreRoom& room) {
+  state.bytes += bytes;
+  if (!own && room.was_crowded_out()) state.squeezed_in += bytes;
+}
+
 bool is_due_to_be_saved(const LogState& state) { return state.unsaved * kRangesPerSave >= ranges_in(state); }
 
 }  // namespace
@@ -328,8 +333,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   }
   state.order = order_with(state, open.entry);
   state.last_put = ++puts_;
-  state.bytes += put.bytes;
-  if (!own && room_.was_crowded_out()) state.squeezed_in += put.bytes;
+  add_bytes(state, put.bytes, own, room_);
   if (!came_back) room_.note_new(log.device, put.bytes);
   // After a crash, only the entries beyond the saved row's end are looked into.
   const bool would_be_missed = open.entry.is_urgent() && place.first < state.end;
