@@ -19,9 +19,10 @@ def case(folder: Path) -> None:
     old = {mine.stamp(2, f"old {each}")[0].id for each in range(20)}
     uploaded(mine, "the last old one")
     at_another_time("-4d", "segments", "mend", kept)
-    words = ("collect", confirmed(surface), kept, "--keep-days", 1)
+    words = ("collect", confirmed(surface), kept, "--keep-days", 0)
     at_another_time("-2d", *words) if CONTROL else text(*words)
-    assert states(kept) == ["retired"] and not on_no_device(mine, old)
+    assert states(kept) == ["retired"], states(kept)
+    assert not on_no_device(mine, old)
 
     shutil.rmtree(surface)
     run_short_of_room(mine)
