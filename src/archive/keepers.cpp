@@ -1,6 +1,7 @@
 #include "archive/keepers.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <sstream>
@@ -32,6 +33,7 @@ std::vector<Known> read_note(const fs::path& note) {
     Known next;
     if (!(words >> next.scope >> next.keeper.line >> next.keeper.identity >> next.keeper.volume)) continue;
     words >> next.keeper.path >> next.keeper.mount >> next.keeper.confirmed_ns >> next.turn;
+    if (!(words >> next.keeper.is_confirmed_again)) next.keeper.is_confirmed_again = false;
     all.push_back(next);
   }
   return all;
@@ -40,8 +42,8 @@ std::vector<Known> read_note(const fs::path& note) {
 std::string text_of(const std::vector<Known>& all) {
   std::string text;
   for (const auto& [scope, each, turn] : all) {
-    text += fmt::format("{} {} {} {} {} {} {} {}\n", scope, each.line, each.identity, each.volume, each.path,
-                        each.mount, each.confirmed_ns, turn);
+    text += fmt::format("{} {} {} {} {} {} {} {} {:d}\n", scope, each.line, each.identity, each.volume,
+                        each.path, each.mount, each.confirmed_ns, turn, each.is_confirmed_again);
   }
   return text;
 }
@@ -91,7 +93,26 @@ std::vector<Keeper>::const_iterator entry_for(const Keeper& keeper, const std::v
   return found;
 }
 
+/// Empty if the user has none.
+fs::path state_folder() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): nothing sets them.
+  if (const char* state = std::getenv("XDG_STATE_HOME"); state != nullptr && *state == '/')
+    return fs::path(state) / "meshtime";
+  const char* home = std::getenv("HOME");
+  // NOLINTEND(concurrency-mt-unsafe)
+  return home != nullptr && *home == '/' ? fs::path(home) / ".local/state/meshtime" : fs::path();
+}
+
 }  // namespace
+
+std::string objection_of_its_host(const Keeper& keeper) {
+  if (state_folder().empty()) return {};
+  const fs::path folder = state_folder() / kKeepersFile;
+  std::error_code unmade;
+  fs::create_directories(folder, unmade);
+  if (access(folder.c_str(), R_OK | X_OK) != 0) return {};
+  return Keepers({folder / fmt::format("{:016x}", keeper.path)}).vouch_for(keeper);
+}
 
 std::vector<Known> Keepers::all() const {
   std::vector<Known> all;
@@ -160,11 +181,19 @@ std::string Keepers::doubt_of_own(const Keeper& keeper, const std::string& scope
 }
 
 std::vector<std::uint64_t> Keepers::forerunners_of(const Keeper& keeper) const {
-  std::vector<std::uint64_t> lines;
-  for (const Known& each : all()) {
-    if (keeper.path != 0 && each.keeper.path == keeper.path) lines.push_back(each.keeper.line);
+  // Whatever it succeeds, so does one that is restored in its place.
+  bool is_meant = keeper.trust == Trust::confirmed && keeper.is_confirmed_again;
+  std::vector<Known> known = all();
+  std::ranges::reverse(known);
+  std::vector<std::uint64_t> places;
+  for (const auto& [scope, other, turn] : known) {
+    // A copy bears its original's line, so its own entry does not count.
+    if (keeper.path == 0 || other.path != keeper.path || other.identity == keeper.identity) continue;
+    if (!is_meant && (other.volume != keeper.volume || other.mount != keeper.mount)) continue;
+    places.insert(places.end(), {other.line, other.identity});
+    is_meant = is_meant || other.is_confirmed_again;
   }
-  return lines;
+  return places;
 }
 
 void Keepers::remember(const Keeper& keeper, const std::string& scope) {
