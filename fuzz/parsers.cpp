@@ -8,7 +8,7 @@
 #include "device/log/exchange/messages.h"
 #include "device/log/stamps/waiting_trails.h"
 #include "device/log/store/log_state.h"
-#include "device/mac/mac.h"
+#include "device/mac/test_air.h"
 #include "device/net/health/health_wave.h"
 #include "device/net/neighbour_list.h"
 #include "device/record/accusation.h"
@@ -62,10 +62,10 @@ void read_directory(ByteView input) {
   ensure(!reply || reply->size() <= input.size(), "a stranger is sent no update");
 }
 
-void read_frames(ByteView input) {
+void read_frames(ByteView input, const MineRules& rules) {
   Counter now;
   UptimeClock clock(now);
-  Mac mac({.rules = sample_roster()->rules(), .on_battery = true}, clock);
+  Mac mac({.rules = rules, .on_battery = true}, clock);
   for (Reader in(input); !in.rest().empty(); now = now + 100 * kMillisecond) {
     clock.read(now);
     // Encores are taken only from a device that is known.
@@ -73,6 +73,7 @@ void read_frames(ByteView input) {
     const auto message = mac.on_frame(in.sized(), now, 0);
     ensure(!message || message->body.size() <= std::max(kMaxMessageBytes, input.size()),
            "a message is no longer than the limit");
+    mac.set_turns({.next = now + mac.beacon_period() / 2, .new_round = true});
     std::vector<OutgoingFrame> frames;
     std::optional<std::vector<Listening>> listen;
     mac.poll(frames, listen);
@@ -176,7 +177,9 @@ void read_beacon(ByteView input, const Roster& roster) {
 
 void messages(ByteView input) {
   const Roster& roster = *sample_roster();
-  read_frames(input);
+  read_frames(input, roster.rules());
+  // Only there does a greeting say whether a vehicle's turns are thinned out.
+  read_frames(input, TestAir::kChannels);
   read_beacon(open_envelope(input).own, roster);
   read_beacon(open_envelope(input).enclosed, roster);
   (void)decode_news(input);
