@@ -28,6 +28,8 @@ constexpr Nanos kLeadsChance = kClearWithin / 2;
 constexpr Nanos kHoldersChance = 5 * kClearWithin / 2;
 /// In a jam, a second journey for each entry would leave no air for the first.
 constexpr Nanos kChanceInAJam = kGoneAfter;
+/// A lead that is heard may have lost an alarm, which must still be in time, on any air.
+constexpr Nanos kChanceWithAnAlarm = 10 * kSecond;
 
 bool is_archive(const Copy& copy) { return copy.kind >= Copy::Kind::archive; }
 
@@ -202,6 +204,7 @@ RangeSet Ledger::deferred(const LogId& log, Duty duty) const {
   if (flows) young = young | (since(dated.asked - kLeadsChance / 2) - state.archived());
   if (duty == Duty::vehicle) return young & (state.copied | held_once(state.copies, Copy::Kind::near));
   RangeSet places = flows ? since(context_.now - kHandedOverIn) : RangeSet();
+  young = young - (state.urgent - since(context_.now - kChanceWithAnAlarm));
   for (const auto& [lead, led] : dated.led_by) {
     if (is_heard_of(lead)) places = places | (led & young);
   }
