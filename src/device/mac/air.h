@@ -82,6 +82,8 @@ class Air {
   /// Whether `send` takes parcels for this gateway although it is no peer, as it is overheard in a packed
   /// room on one channel. Each hop there takes everybody's air. Nothing proves that it hears this device.
   [[nodiscard]] virtual bool can_call(DeviceId gateway) const = 0;
+  /// Whether it has lately heard the beacons of a fixed device that is no peer, and may yet become one.
+  [[nodiscard]] virtual bool hears_one_unmet() const { return false; }
   /// Whether so many are in range that only some are peers.
   [[nodiscard]] virtual bool is_in_a_crowd() const = 0;
   /// Whether many vehicles have lately been in range. Radios are then scarce, however many channels there

@@ -152,6 +152,16 @@ TEST(HostileAir, ANeighbourThatIsHeardButEchoesNothingIsSoonNoPeer) {
   EXPECT_THAT(air.nodes[0].mac.peers(), testing::IsEmpty());
 }
 
+TEST(HostileAir, ADeviceIsUnmetWhileItIsHeardAndEchoesNothing) {
+  TestAir air(2, kNetwork, false);
+  EXPECT_FALSE(air.nodes[0].mac.hears_one_unmet());
+  air.is_cut = [](DeviceId from, DeviceId /*to*/) { return from == 0; };
+  air.is_authentic = [](DeviceId /*from*/, DeviceId /*to*/) { return false; };
+  air.run(12 * kSecond);
+  EXPECT_TRUE(air.nodes[0].mac.hears_one_unmet());
+  EXPECT_FALSE(air.nodes[1].mac.hears_one_unmet());
+}
+
 TEST(HostileAir, ANeighbourThatIsHeardAgainIsAPeerUntilItsEchoIsOverdue) {
   TestAir air(2, kNetwork, false);
   air.is_cut = [](DeviceId /*from*/, DeviceId /*to*/) { return true; };

@@ -39,6 +39,7 @@ class WholeAir final : public Air {
   void seek(std::vector<DeviceId> devices) override { sought = std::move(devices); }
   [[nodiscard]] std::span<const RadioPeer> peers() const override { return heard; }
   [[nodiscard]] bool can_call(DeviceId gateway) const override { return gateway == overheard; }
+  [[nodiscard]] bool hears_one_unmet() const override { return one_is_unmet; }
   [[nodiscard]] bool is_in_a_crowd() const override { return in_a_crowd; }
   [[nodiscard]] bool is_in_traffic() const override { return in_traffic; }
   [[nodiscard]] std::size_t frame_payload() const override { return payload; }
@@ -55,6 +56,7 @@ class WholeAir final : public Air {
   std::optional<DeviceId> overheard;
   std::vector<DeviceId> sought;
   std::array<Nanos, kPriorities> delays{};
+  bool one_is_unmet = false;
   bool in_a_crowd = false;
   bool in_traffic = false;
   std::size_t payload = 1000;

@@ -405,6 +405,46 @@ TEST(HandOver, InAJamALeadThatDiesIsReplacedAtOnceAndOneThatKeepsNothingInTheEnd
   }
 }
 
+TEST(HandOver, AnAlarmIsInTimeThoughItsVehicleIsDestroyedAndItsLeadKeepsNothing) {
+  for (const bool is_jammed : {false, true}) {
+    JammedRoad road;
+    if (!is_jammed) road.set_jam(false);
+    road.filter(0, kVehicle - 1, [](const net::Packet& packet) {
+      return packet.heading.rule == Rule::along || packet.behind.empty() || packet.behind[0] != kVehicle;
+    });
+    const StampResult issued = road.alarm(kVehicle).first;
+    road.stop(kVehicle);
+    road.nodes[JammedRoad::lead_of(issued)].disk = {};
+    road.run(kClearWithin / 3);
+    EXPECT_EQ(road.archived(kVehicle - 1, {issued}), 1U) << is_jammed;
+  }
+}
+
+TEST(HandOver, AVehicleThatHearsDevicesItHasNotMetIssuesNothingShortForThreeMinutes) {
+  Road road(1, {});
+  LogMesh::Node& vehicle = road.nodes[kVehicle];
+  const auto leave = [&](bool hears_some) {
+    vehicle.cut_off = true;
+    vehicle.air.one_is_unmet = hears_some;
+    road.run(kClearWithin / 2);
+  };
+  leave(false);
+  EXPECT_EQ(road.await(road.stamp(kVehicle)).copies, 1);
+  for (int meetings = 0; meetings < 5; ++meetings) {
+    leave(true);
+    const std::uint64_t ticket = road.stamp(kVehicle);
+    road.run(10 * kSecond);
+    vehicle.cut_off = false;
+    EXPECT_EQ(road.await(ticket).copies, 3);
+  }
+  leave(true);
+  EXPECT_TRUE(road.await(road.stamp(kVehicle)).in_doubt);
+  road.run(3 * kClearWithin);
+  const StampResult issued = road.await(road.stamp(kVehicle));
+  EXPECT_FALSE(issued.in_doubt);
+  EXPECT_EQ(issued.copies, 1);
+}
+
 TEST(HandOver, InAJamFarCopiesThatAreSwallowedDoNotKeepAnEntryFromTheArchives) {
   JammedRoad road;
   road.filter(0, kVehicle - 1, [](const net::Packet& packet) { return packet.heading.rule != Rule::away; });

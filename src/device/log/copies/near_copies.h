@@ -109,6 +109,8 @@ class NearCopies {
   /// A healed cut looks like a cut until the next beacon. A client that cannot wait for that has the device
   /// ask.
   void hail(Flight& flight);
+  /// Whether a vehicle that has nobody left to ask should wait for those that it hears.
+  bool awaits_a_meeting();
   /// False once the flight has nothing more to wait for.
   bool advance(Flights::iterator flight);
   /// Of asking this neighbour beside those that are hoped for.
@@ -156,6 +158,7 @@ class NearCopies {
   std::size_t most_peers_ = 0;
   Uptime gained_at_;
   Uptime issued_short_at_;
+  Deadline unmet_since_;
   Uptime hailed_at_ = kLongAgo;
   Uptime answers_at_;  ///< When it may next answer a hail.
   // Of the pass over entries that are short of copies:
