@@ -291,6 +291,23 @@ TEST(RetryKey, SeeksHoldersThatACrowdHasDisplaced) {
   }
 }
 
+// It is slow to meet its holders, and does so only if it seeks them.
+TEST(RetryKey, OfAParkedVehicleWithANewDiskWaitsForItsHolders) {
+  LogMesh mesh(8, 1, {}, kMaxDevices, {0}, {.ratings = {.channels = 16}});
+  mesh.survey();
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b < 6; };
+  mesh.run(100 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  std::set<DeviceId> sought;
+  mesh.is_parted = [&, met_at = mesh.now + 40 * kSecond](DeviceId a, DeviceId b) {
+    sought.insert(mesh.nodes[0].air.sought.begin(), mesh.nodes[0].air.sought.end());
+    return std::min(a, b) == 0 && a + b >= 6 && (mesh.now < met_at || !sought.contains(a + b));
+  };
+  mesh.wipe(0);
+  mesh.run(20 * kSecond);
+  expect_first_stamps(mesh, issued);
+}
+
 TEST(RetryKey, DoesNotWaitForThoseThatAVehicleHasLeftBehind) {
   LogMesh mesh(6, 1, {}, kMaxDevices, {1});
   DeviceId vehicle_is_at = 4;

@@ -27,6 +27,14 @@ bool CatchUp::is_unasked(DeviceId device) const {
 
 std::vector<DeviceId> CatchUp::to_seek() const {
   std::vector<DeviceId> sought;
+  // It links to only a few of those in range, and has no time to try the rest in turn.
+  if (context_.is_vehicle(context_.self()) && is_meeting()) {
+    for (const RadioPeer& peer : context_.peers()) {
+      for (const DeviceId device : surroundings_.heard_by(peer.device)) {
+        if (is_unasked(device) && !net::contains(sought, device)) sought.push_back(device);
+      }
+    }
+  }
   for (const auto& [device, until] : sought_until_) {
     if (is_unasked(device) ? context_.now < until : restorer_.needs(device)) sought.push_back(device);
   }
@@ -80,9 +88,12 @@ bool CatchUp::awaits_a_list() const {
   return (has_lost_some() || (has_forgotten() && answered_.empty())) && may_yet_answer(kLongestForALog);
 }
 
+// A vehicle is slower to meet its neighbours, which do not look for it.
 bool CatchUp::is_meeting() const {
-  return has_forgotten() && !roll_called_ && !context_.is_vehicle(context_.self()) &&
-         !surroundings_.knows_all();
+  if (!has_forgotten() || roll_called_) return false;
+  if (!surroundings_.knows_all()) return true;
+  return context_.is_vehicle(context_.self()) && context_.roster().rules().ratings.channels > 1 &&
+         surroundings_.listened() < kLongestForALog;
 }
 
 bool CatchUp::may_end_by(Uptime then) const {
