@@ -355,6 +355,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A trial took the place of a mirror of 0.5](records/trial-took-an-old-mirrors-place.md)
 - [A true `clear` failed its test](records/a-true-clear-failed-its-test.md)
 - [A vehicle counted copies that were erased](records/vehicle-counts-erased-copies.md)
+- [A vehicle issued stamps with one copy, among sound neighbours](records/a-vehicle-issued-stamps-with-one-copy.md)
+- [A vehicle's alarm waited for a lead that had lost it](records/a-vehicles-alarm-waited-for-its-lead.md)
 - [A vehicle's entry could have no lead](records/a-vehicles-entry-had-no-lead.md)
 - [A vehicle's second holder slept through its turn](records/second-holder-sleeps-through-its-turn.md)
 - [A walk outran the news of a cross-cut](records/walk-outruns-a-crosscut.md)
@@ -382,7 +384,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Holders that kept pausing held a lost issuer's alarm up](records/pausing-holders-hold-an-alarm-up.md)
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
+- [L2300: A vehicle with a new disk stamped retries twice, beside their holders](records/l2300-a-vehicles-retry-beside-its-holders.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
+- [Many gets at once held up a whole device](records/gets-held-up-a-device.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
 - [Mount tables were misread](records/mount-tables-were-misread.md)
 - [Nothing proved who sent a request](records/nothing-proves-who-sent-a-request.md)
