@@ -386,7 +386,6 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [L2300: A vehicle with a new disk stamped retries twice, beside their holders](records/l2300-a-vehicles-retry-beside-its-holders.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
-- [Many gets at once held up a whole device](records/gets-held-up-a-device.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
 - [Mount tables were misread](records/mount-tables-were-misread.md)
 - [Nothing proved who sent a request](records/nothing-proves-who-sent-a-request.md)

@@ -7,8 +7,6 @@ namespace {
 
 constexpr Nanos kLongestWait = 20 * kSecond;
 constexpr Nanos kRestAfterSilence = 20 * kSecond;
-/// Every frame brings a look, which is dear. Holders are asked one thing at a time, so the rest only queue.
-constexpr int kLookedAtOnce = 4;
 
 }  // namespace
 
@@ -92,13 +90,9 @@ void Clearance::confirm_for_a_vehicle(const Place& place, std::function<void(Ran
 }
 
 void Clearance::run() {
-  int ahead = 0;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto one = next++;
-    if (context_.now < one->until && (ahead >= kLookedAtOnce || context_.now < seek_words(*one))) {
-      ++ahead;
-      continue;
-    }
+    if (context_.now < one->until && context_.now < seek_words(*one)) continue;
     const std::function<void()> then = std::move(one->then);
     waiting_.erase(one);
     then();
