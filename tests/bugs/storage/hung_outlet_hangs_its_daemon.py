@@ -3,6 +3,7 @@
 Right: it stops.
 """
 
+import contextlib
 import signal
 import subprocess
 from pathlib import Path
@@ -14,7 +15,11 @@ from rig.surface import mirror_words
 
 
 def hangs(outlet: str) -> bool:
-    return any(" D " in (each / "stat").read_text() for each in Path("/proc", outlet, "task").iterdir())
+    for each in Path("/proc", outlet, "task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # That thread has just ended.
+            if " D " in (each / "stat").read_text():
+                return True
+    return False
 
 
 def case(folder: Path) -> None:
