@@ -35,10 +35,10 @@ bool is_near(Counter one, Counter other) {
 
 /// By the place of each span's earlier event in the batch, that of its other.
 std::map<std::size_t, std::size_t> spans_among(std::span<const ipc::Event> events) {
-  std::map<std::pair<Digest, std::optional<Bytes>>, std::vector<std::size_t>> by_file;
+  std::map<std::pair<Digest, Bytes>, std::vector<std::size_t>> by_file;
   for (std::size_t place = 0; place < events.size() && events.size() > ipc::kMaxBatch; ++place) {
     if (const ipc::Event& event = events[place]; event.at && !event.at_call)
-      by_file[{event.data ? Digest{} : event.digest, event.data}].push_back(place);
+      by_file[{event.data ? Digest{} : event.digest, event.data.value_or(Bytes{})}].push_back(place);
   }
   std::map<std::size_t, std::size_t> spans;
   for (const auto& [file, places] : by_file) {
