@@ -636,6 +636,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A date that is put right on waking hides a pause](time/corrected-date-hides-a-pause.md)
 - [A fast laptop puts a mine a day ahead for good](time/fast-laptop-dates-an-era.md)
 - [A flag, or distance, splits a chain of NTP servers](time/a-flag-or-distance-splits-a-chain.md)
+- [A long blackout in the first lease leaves the voters refusing every group](time/long-blackout-in-the-first-lease.md)
 - [A new era takes the time from a fresh capture](time/capture-before-a-new-era.md)
 - [A passed warning gives a late starter too low a ceiling](time/passed-warning-is-dated-too-early.md)
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)

@@ -465,6 +465,30 @@ TEST(Restart, ALongBlackoutLeavesNoMarginButADiskThatMayBeOldDoes) {
   }
 }
 
+// The first undertakings of an era have no end. The calendars part by no more than their rating.
+TEST(Restart, TimeComesBackFromALongBlackoutThatBeganInTheFirstLease) {
+  constexpr Nanos kOff = 7 * 86'400 * kSecond;
+  int endless = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    TestRoom room(6, 0, seed, {.calendar = CalendarKind::battery});
+    start_all(room);
+    const MeshTime given = first_time(room, 100 * kSecond).value();
+    const Nanos cut_at = room.now;
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      const auto saved = decode_saved(room.nodes[device].disk, {}, room.roster->era().id(), {}).undertaking;
+      endless += saved && !saved->over_by ? 1 : 0;
+      room.start(device, kOff + drift(kOff, device * 20 * kPpm) - drift(kOff, 50 * kPpm));
+    }
+    ASSERT_GT(first_time(room, 150 * kSecond), given) << seed;
+    const Interval<MeshTime> interval = room.answer(5).interval.value();
+    EXPECT_TRUE(interval.widened(drift(kOff, kTimelinePpb)).contains(given + kOff + (room.now - cut_at)));
+    room.run(60 * kSecond);
+    for (DeviceId device = 0; device < room.nodes.size(); ++device)
+      EXPECT_TRUE(room.answer(device).interval.value().overlaps(room.answer(5).interval.value())) << seed;
+  }
+  EXPECT_GT(endless, 20);
+}
+
 TEST(Restart, VotersThatCannotSaveStopAtTheEndOfTheirUndertakingsAndGoOnOnceTheyCan) {
   TestRoom room(7, 0, 3);
   make_clocks_steady(room);

@@ -41,6 +41,16 @@ void Voter::find_end(const Grounds& grounds, Counter now) {
   forgotten_->ended = std::min(forgotten_->ended, now - ago + drift(ago, 2 * widening_rate(rules_.ratings)));
 }
 
+// An era's first undertakings have no end, so their bounds run on at one measured rate, and those of two
+// voters part without limit. A margin must cover that, but no better group could be founded.
+Nanos Voter::parted_since_due(const Grounds& grounds, Counter now) const {
+  if (!forgotten_ || !forgotten_->saved || !grounds.mark) return 0;
+  const Undertaking& saved = *forgotten_->saved;
+  if (saved.over_by || !saved.at) return 0;
+  return std::min(drift(std::max<Nanos>(now - *saved.at - Undertaking::kLasts, 0), kTimelinePpb),
+                  grounds.mark->cone(now, rules_.ratings).half_width());
+}
+
 // A margin allows for only the best of its bounds on what it forgot. Where those contradict each other it
 // cannot tell which is wrong, so it counts as pledged to both.
 void Voter::keep_both_sides(const Grounds& grounds, Counter now) {
@@ -64,7 +74,8 @@ bool Voter::rules_out(const Footing& group, const Grounds& grounds, Counter now)
   if (second_term && has_forgotten(group.group())) keep_both_sides(grounds, now);
   std::vector<Interval<MeshTime>> held;
   if (has_forgotten(group.group())) {
-    for (const Band& band : bounds_on_forgotten(grounds, now)) held.push_back(possible(band, now));
+    for (const Band& band : bounds_on_forgotten(grounds, now))
+      held.push_back(possible(band, now).widened(parted_since_due(grounds, now)));
   }
   for (const Pledge& pledge : pledges_) {
     if (pledge.group != group.group()) held.push_back(possible(pledge.course, now));

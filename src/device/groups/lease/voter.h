@@ -66,6 +66,8 @@ class Voter {
   /// Where a time line that kept to `band` can be now.
   [[nodiscard]] Interval<MeshTime> possible(const Band& band, Counter now) const;
   void find_end(const Grounds& grounds, Counter now);
+  /// How far memories of the time may have parted since an undertaking with no end would have had one.
+  [[nodiscard]] Nanos parted_since_due(const Grounds& grounds, Counter now) const;
   void keep_both_sides(const Grounds& grounds, Counter now);
   [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
   Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now);
