@@ -159,6 +159,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [The same cost at any age](archive/cost-at-any-age.md) | With 22 million stamps every goal is met, but a question still costs a little for each segment. | Stands. |
 | [The stream gives the timeline's verdicts](archive/one-verdict-for-every-reader.md) | `events` now asks the class that `timeline` asks, for each line's name, caution and doubt, and tells of later doubts by default. A follower still hands over a new event without waiting for the archive to be judged. | Stands, but [what a consumer was told is now one state](archive/what-a-consumer-was-told.md). |
 | [What a consumer was told is one state, which its cursor names](archive/what-a-consumer-was-told.md) | `events` judges whatever may have changed as it would a new event, and compares that with one set of what the consumer was told. The cursor's sum names that set, through a file that all consumers share. | Stands. |
+| [What a mended archive is owed](archive/what-a-mended-archive-is-owed.md) | A loss makes every source so far owed, in the archive's own list, until it is read again or a backup stands for it. That keeps a doubt through mending and collecting, and ends it after a restore. | Stands. |
 | [What clears an unread source](archive/decision-unread-parts.md) | A failed reading stayed a fault until the archive held all that it might have missed. | Replaced by [signed heads](archive/signed-heads.md). |
 | [Where a counter carries time](archive/decision-unbroken-counters.md) | A counter carries time only along stretches in which neighbours are shown to have watched it. | Stands. |
 | [Whole commits in the open file](archive/whole-commits.md) | The open file is a log that is only appended to, so no reader or copier meets half a commit. | Stands. |
@@ -249,5 +250,6 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Two thousand new seeds on 0.5](lab/two-thousand-seeds.md) | Of 2,000 new seeds on 0.5, 14 broke a promise and 5 failed otherwise. No interval was wrong. | A measurement of its day. |
 | [What random mines found](lab/random-mines.md) | The first 300 random mines failed 18 times where fixed scenarios had passed, and each cause was traced. | Partly replaced: its rules for founding gave way to [a few](time/founding-by-few-rules.md). |
 | [What the fixes of 0.6 cost](lab/what-the-fixes-of-0.6-cost.md) | The fixes of 0.6 made the slowest stamps 11% slower in calm, and cost 1.5% of battery life. | A measurement of its day. |
+| [Where the manual disagreed](lab/where-the-manual-disagreed.md) | A reader found 24 places where the documents of 0.7 disagreed with each other, or with what the product is for. They now agree, but in about half of them the product still misses a promise, and the manual says so. | Stands. |
 | [Where the simulator's time goes](lab/simulator-speed.md) | The simulator's profile is flat, and four fifths of it is the device's code, so tuning gained about a tenth. | Stands. |
 | [Where the target's time goes](lab/where-the-time-goes.md) | Devices mostly wait. Vehicles make 14% of the stamps, and over half of those that are not clear in a minute. | Stands. |

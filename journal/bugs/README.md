@@ -71,8 +71,12 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A consumer that polled with a cursor of 0.7 missed `cleared`](library/an-old-cursor-missed-cleared.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
+- [A restarted MQTT bridge read all plain stamps again](library/the-bridge-read-plain-stamps-again.md)
+- [A revocation stopped the MQTT bridge's readings](library/verdicts-stopped-the-bridges-readings.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
+- [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
+- [A stuck sensor held up the MQTT bridge's alarms](library/a-stuck-sensor-held-up-the-bridges-alarms.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
 - [Consumers of `events` missed doubts, and their alarms waited for others'](library/consumers-missed-doubts.md)
 - [L1: files of equal content shared one stamp](library/l1-batch-shares-a-stamp.md)
@@ -116,13 +120,16 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L81: A file that is in no log is told that it is signed](library/l81-twin-is-told-of-anothers-doubt.md)
 - [L82: `--out` takes a batch's freed stamp for its own](library/l82-a-freed-stamp-is-taken-for-a-lone-files.md)
 - [L501: A follower of 0.5 stalls after an upgrade](library/l501-old-follower-stalls.md)
-- [L503: A refilled archive still tells of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
+- [L503: A refilled archive still told of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
 - [O391: A capture is wider after a restart](library/o391-capture-after-a-restart.md)
+- [One unheard topic starved the MQTT bridge's retries](library/one-topic-starved-the-bridges-retries.md)
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
 - [Python printed a range that missed UTC, and four smaller slips](library/five-slips-of-the-clients.md)
+- [Python took every row for a possible retry](library/python-took-every-row-for-a-retry.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
 - [R2002: The MQTT bridge flooded its broker's queue](library/r2002-the-bridge-flooded-its-broker.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
+- [The MQTT bridge fell ever further behind a mirror on a timer](library/the-bridge-fell-behind-a-mirror-on-a-timer.md)
 - [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
@@ -136,6 +143,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`stamp`, `get`, the libraries and the bridge hid a possible retry](library/possible-retry-was-hidden.md)
 - [`wait` assured what clients could not read](library/assured-but-not-published.md)
 - [miniSEED records claimed a quality that they lacked, and spoilt input ended the recording](library/miniseed-claimed-what-it-lacked.md)
+- [miniSEED records kept their quality across a suspend](library/miniseed-missed-a-suspend.md)
 - [miniSEED records kept their quality over a loss that no tie saw](library/miniseed-missed-a-loss.md)
 
 ## Operating a mine
@@ -160,6 +168,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A gateway that could not archive showed no alarm](operating/a-failed-archive-hid-alarms.md)
 - [A gateway was never relieved again](operating/relief-stopped-for-good.md)
 - [A gateway with a new key got no alarm from beyond a fall](operating/a-new-gateway-key-parted-the-cable.md)
+- [A hung archive read as healthy for 37 s](operating/a-hung-archive-read-as-healthy.md)
 - [A killed `segments retire` left a shelf that was refused](operating/a-killed-retire-spoils-its-shelf.md)
 - [A list undid a move that only a merged branch had made](operating/a-list-undid-a-move-after-a-fork.md)
 - [A merge revives a revoked key, or shuts a live one out](operating/merge-revives-a-revoked-key.md)
@@ -174,6 +183,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A refill rang old alarms, and pushed out a new one](operating/old-alarms-rang-again.md)
 - [A renumbered gateway refused its own archive](operating/renumbered-gateway-refused-its-archive.md)
 - [A restart within one round was called a clone](operating/a-restart-was-called-a-clone.md)
+- [A retried alarm was shown as prompt](operating/a-retried-alarm-was-shown-as-prompt.md)
 - [A slow mirror was cut off, and a hung outlet hung its daemon](operating/outlet-and-slow-disks.md)
 - [A spreadsheet's edit was ignored, and an unedited cell obeyed](operating/list-edits-were-misjudged.md)
 - [A stranger kept gateways apart, or drew their cable to itself](operating/stranger-on-the-cable.md)
@@ -207,6 +217,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [H450: A copy of the authority's key could replace the spare](operating/h450-thief-replaces-the-spare.md)
 - [Holes in the new guards on disks and eras](operating/holes-in-the-new-guards.md)
 - [In a crowd, a dead device was only late](operating/dead-in-a-crowd-was-late.md)
+- [Labels covered devices on the map](operating/labels-covered-devices.md)
 - [Naming two zones narrowed a GO to neither](operating/two-zones-narrowed-a-go.md)
 - [O1: GO for a blast that must not be](operating/o1-false-go.md)
 - [O2: Sound devices are called dead or cut off](operating/o2-sound-devices-called-dead.md)
@@ -327,6 +338,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A restart forgot the doubt of a survey](records/restart-forgets-a-doubt.md)
 - [A restore or a late mount under a running mirror left a hole](records/restore-under-a-running-mirror.md)
 - [A retry of a lost stamp was called archived](records/retry-of-a-lost-stamp-is-called-archived.md)
+- [A retry whose key was forgotten had no mark](records/forgotten-key-had-no-mark.md)
 - [A revoked key emptied a gateway's archive](records/revoked-key-emptied-a-gateway.md)
 - [A salvage left no room to erase](records/salvage-leaves-no-room-to-erase.md)
 - [A scratch mirror with the mine's key emptied a gateway](records/scratch-mirror-with-the-same-key.md)
@@ -635,15 +647,18 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A chip's drift or correction loses the time for good](time/chip-drift-loses-the-time.md)
 - [A date that is put right on waking hides a pause](time/corrected-date-hides-a-pause.md)
 - [A fast laptop puts a mine a day ahead for good](time/fast-laptop-dates-an-era.md)
+- [A first rate that is measured in a storm stays](time/u18-first-rate-in-a-storm.md)
 - [A flag, or distance, splits a chain of NTP servers](time/a-flag-or-distance-splits-a-chain.md)
 - [A long blackout in the first lease leaves the voters refusing every group](time/long-blackout-in-the-first-lease.md)
 - [A new era takes the time from a fresh capture](time/capture-before-a-new-era.md)
 - [A passed warning gives a late starter too low a ceiling](time/passed-warning-is-dated-too-early.md)
+- [A past reading that grew 5% wider](time/u19-past-reading-grew-wider.md)
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)
 - [A pause that feeds show is missed, or leaves no time](time/news-of-a-pause-stops-short.md)
 - [A pause that three chips showed is forgotten](time/pause-that-chips-showed-is-forgotten.md)
 - [A ruling on unrated chips was not saved](time/a-ruling-on-unrated-chips-was-not-saved.md)
 - [A shutdown that kills the daemon hides a set chip](time/shutdown-that-kills.md)
+- [A slew stretches an assurance](time/u15-slew-stretches-an-assurance.md)
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
@@ -713,6 +728,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [T443: A chip that steps in a blackout](time/t443-coarse-trim.md)
 - [T453: Chips that a shutdown sets shift the time](time/t453-chips-set-at-shutdown.md)
 - [T963: An era from a fast laptop reached a stopped device](time/t963-an-era-from-a-fast-laptop.md)
+- [T1104: Dates that are set forward read as a pause](time/t1104-set-dates-read-as-a-pause.md)
 - [Time goes back beyond the neighbours of a sound disk](time/far-disk-keeps-no-time.md)
 - [Time is given before it is saved](time/time-is-given-before-it-is-saved.md)
 - [U12: Two members' leaps make a sound device blame its own clock](time/u12-two-leaps-blame-a-third-clock.md)
@@ -743,6 +759,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A late retry convicted a sound device of backdating](verdicts/late-retry-is-called-backdated.md)
 - [A later try stood for its event](verdicts/retry-stands-for-the-event.md)
 - [A new gateway's note stood for the unit that it replaced](verdicts/new-units-note-stood-for-the-old.md)
+- [A note could take a row's UTC away](verdicts/a-note-took-utc-away.md)
 - [A rename changed who stamped an event](verdicts/renaming-changes-who-stamped.md)
 - [A replaced unit was audited as a clone](verdicts/replaced-unit-is-called-a-clone.md)
 - [A restore brought back a lack](verdicts/restore-brought-back-a-lack.md)
@@ -904,8 +921,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V601: A bundle between a retired try and its retry fails](verdicts/v601-bundle-between-two-tries.md)
 - [V702: An index of 0.5 hid a retry's first try](verdicts/v702-old-index-of-tries.md)
 - [V1301: Retries were stamped again beside their holders](verdicts/v1301-retries-beside-their-holders.md)
-- [V2090: A seal that 0.7 made of a damaged archive is passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
-- [V2091 and V2092: `shots` misjudges where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
+- [V2083: Mending or collecting an archive ended the doubt that its damage cast](verdicts/mending-ended-a-doubt.md)
+- [V2090: A seal that 0.7 made of a damaged archive was passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
+- [V2091 and V2092: `shots` misjudged where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
 - [`--around` a retry missed its event](verdicts/around-a-retry-misses-the-event.md)
 - [`--around` missed what followed a new era](verdicts/around-a-stamp-misses-the-next-era.md)
 - [`--within-m` and `--place` dropped sensors that were there](verdicts/nearby-sensor-is-left-out.md)
@@ -920,4 +938,5 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`shots` proved half a span](verdicts/shots-proved-half-a-span.md)
 - [`shots` proved half a span of a long batch](verdicts/shots-proved-half-of-a-long-batch.md)
 - [`timeline --json` never said what was missing](verdicts/json-timeline-hides-what-is-missing.md)
+- [`timeline` exited 0 though a replaced gateway's old unit was never read](verdicts/unread-old-unit-passed-a-timeline.md)
 - [`verify` and `compare` were silent about an archive's damage](verdicts/damage-hid-an-accusation.md)
