@@ -12,4 +12,6 @@ The first guesses were wrong: that the new device had founded the group on its h
 
 **What is left.** Such a mine has a margin as wide as the memories differ, and its first time waits about as long. A blackout of months that begins in those 20 s can so take over 240 s. Saving an end as soon as the first lease is seen would shorten the 20 s to about one. It adds a write to every first start, and cannot close the gap, so it was not tried.
 
-**Test.** `Restart.TimeComesBackFromALongBlackoutThatBeganInTheFirstLease`. Daemons refused alike in one run of six in which the chip ticked up to 14 ms late at random, and the power failed a second after the first time.
+**Test.** `Restart.TimeComesBackFromALongBlackoutThatBeganInTheFirstLease`.
+
+On daemons, the case was run with a chip whose odd and even ticks drift 200 ppm opposite ways, so that voters measure opposite rates, and with the power cut a second after the first time. Before the fix they refused for all 240 s. With it they had a time of ±47 s after 51 s, and a time again 148 s after the second power cut. That was one run each.
