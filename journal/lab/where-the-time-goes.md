@@ -86,6 +86,27 @@ The median device computes for 2.9% of its time, sends for 2.6% and listens for 
 
 **What stands in the way.** Of 15,739 stamps that were not clear in 60 s, 9,898 come from the accident's 70 s, half of them vehicles'. Another 4,002 are vehicles' at other times, mostly after the heal, when they have gathered on the trunk. On a small trunk with that crowd, a relay in the densest stretch moves about 500 bytes a second, where 700 are needed. One call in four between fixed devices is answered, and more calls lower that. The open side is also 2.4% wide from 701 s, which was not traced.
 
+## A new seed, with no excuse
+
+Seed 30901 ran at `1d4d1ea7`, which has all of that work, and the checker excused no load. It took 52 minutes on 8 cores. No interval was wrong, no record lost and no exposure unsaid. [The manual](../../docs/performance.md#the-worst-ten-minutes) has its figures and its plot. In calm, fixed devices waited 0.76 s at p99, and vehicles 4.4.
+
+| seconds until tight for 30 s: half, 90%, the last | open side | sealed side | vehicles |
+| --- | --- | --- | --- |
+| cold start | 55, 64, 113 | 55, 64, 91 | 62, 78, 145 |
+| after the falls, in its group | 19, 45, 144 | 17, 48, 69 | 28, 69, never |
+| after the heal, mine-wide | 0, 0, never | 34, 44, never | 0, 49, never |
+
+| single stamps: typical, and slowest 1%, s | wait | until clear |
+| --- | --- | --- |
+| in calm | 0.20, 2.8 | 5.7, 20 |
+| in the accident | 0.81, 16 | 11, 120 |
+| vehicles' in the accident | 2.8, 18 | 29, 128 |
+| from two minutes after the heal | 0.24, 16 | 7.0, never |
+
+The median device computes for 2.8% of its time, sends for 2.5% and listens for 19%, so it still mostly waits.
+
+**This seed showed what the first had not.** Widths began to grow at 727 s, in calm. At 741 s the mine parted into two halves, and one lost its lease. It broke into 69 groups, and was whole again at 790 s: 586 devices broke promise 7. From 650 s the stamps that had been exposed for over a minute also grew steadily, to 2,000 at the end, and 453 were stuck. So the crowded trunk does not carry even the calm load.
+
 ## The simulator's own time
 
 A first run of *before* fell to a fourteenth of true time, and was given up. One region's devices read the survey from the roster for every pair of holders at every look, which a real device would have paid for too. With that worked out once, the run took 39 minutes on 16 threads.
