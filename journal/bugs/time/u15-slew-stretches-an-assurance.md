@@ -18,7 +18,7 @@ Mostly fixed. Found by reading, by a tester that had not written the code (a mod
 
 To publish when the slew ends, and have the clock turn then by itself, was not built. A library of 0.7 would go on at the old rate, and then see time step back.
 
-**What remains.** S2105. The misses that were looked at all came at one stage of the slew, if the daemon was held up within a second or two of it. That was not traced, and more room for known bends did not help.
+**What remains.** S2105. On seed 71 the assured interval itself moves by about 170 µs within two seconds, with no bend of the lines. The running clock must follow that, and a daemon that is held up just then keeps the rate, which is 100 ppm out. So the guess that half the room was too little was wrong: seeds 71 and 278 miss with all of it. Letting the clock stay outside the interval there, by as much as the forecast has to spare, is untried.
 
 **Cost.** A slew is gentler while something is assured.
 
