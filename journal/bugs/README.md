@@ -782,6 +782,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Ended gateways were owed too little, or for ever](verdicts/ended-gateways-were-owed-wrongly.md)
 - [Ended keys still counted](verdicts/ended-keys-still-counted.md)
 - [Hindsight time was printed as mesh time, and took UTC away](verdicts/hindsight-was-printed-as-mesh-time.md)
+- [L2190 and V2191: Two suspicions about readers that are now shown](verdicts/two-suspicions-that-are-now-shown.md)
 - [Later stamps were shown under a countersigned root](verdicts/later-stamp-is-shown-as-sealed.md)
 - [Nothing was known of the order in a retired segment](verdicts/cursor-in-a-retired-segment.md)
 - [Once anything was retired, seals no longer covered stamps with no time](verdicts/retiring-excused-any-undated-stamp.md)
