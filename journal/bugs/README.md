@@ -54,6 +54,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Six of the archive's tests failed by chance](lab/archive-tests-that-failed-by-chance.md)
 - [Survey feet were planned as metres](lab/survey-feet-were-planned-as-metres.md)
 - [The planner misread ordinary drawings, and exited 0](lab/planner-misreads-drawings.md)
+- [Two storms that never finished](lab/storms-that-never-finished.md)
 - [U43: An emulated gateway did not show its earlier alarms again](lab/an-emulated-gateway-forgot-its-alarms.md)
 - [X1: mines with channels did not have to mend](lab/x1-mines-with-channels-need-not-mend.md)
 - [X2: the checker accepted a mine that never has a time](lab/x2-checker-accepts-a-mine-with-no-time.md)
@@ -74,6 +75,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A restarted MQTT bridge read all plain stamps again](library/the-bridge-read-plain-stamps-again.md)
 - [A revocation stopped the MQTT bridge's readings](library/verdicts-stopped-the-bridges-readings.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
+- [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
 - [A stuck sensor held up the MQTT bridge's alarms](library/a-stuck-sensor-held-up-the-bridges-alarms.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
@@ -120,6 +122,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L82: `--out` takes a batch's freed stamp for its own](library/l82-a-freed-stamp-is-taken-for-a-lone-files.md)
 - [L501: A follower of 0.5 stalls after an upgrade](library/l501-old-follower-stalls.md)
 - [L503: A refilled archive still told of a loss](library/l503-refilled-stream-tells-of-a-loss.md)
+- [L2110: A broker's full queue drops an alarm](library/l2110-a-full-queue-drops-an-alarm.md)
 - [O391: A capture is wider after a restart](library/o391-capture-after-a-restart.md)
 - [One unheard topic starved the MQTT bridge's retries](library/one-topic-starved-the-bridges-retries.md)
 - [Other programs' load shut an alarm out](library/load-shut-an-alarm-out.md)
@@ -142,6 +145,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [`stamp`, `get`, the libraries and the bridge hid a possible retry](library/possible-retry-was-hidden.md)
 - [`wait` assured what clients could not read](library/assured-but-not-published.md)
 - [miniSEED records claimed a quality that they lacked, and spoilt input ended the recording](library/miniseed-claimed-what-it-lacked.md)
+- [miniSEED records kept their quality across a suspend](library/miniseed-missed-a-suspend.md)
 - [miniSEED records kept their quality over a loss that no tie saw](library/miniseed-missed-a-loss.md)
 
 ## Operating a mine
@@ -169,10 +173,13 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A hung archive read as healthy for 37 s](operating/a-hung-archive-read-as-healthy.md)
 - [A killed `segments retire` left a shelf that was refused](operating/a-killed-retire-spoils-its-shelf.md)
 - [A list undid a move that only a merged branch had made](operating/a-list-undid-a-move-after-a-fork.md)
+- [A lost copy was reported for ever](operating/a-lost-copy-was-reported-for-ever.md)
 - [A merge revives a revoked key, or shuts a live one out](operating/merge-revives-a-revoked-key.md)
 - [A merge takes a device out of its zone](operating/merge-takes-a-device-out-of-its-zone.md)
 - [A mirror began an archive for another authority](operating/mirror-began-an-archive-for-another-authority.md)
 - [A misspelt zone or an old list left a dead device out of a GO](operating/a-slip-in-a-zone-gave-a-go.md)
+- [A mounted subvolume was called missing](operating/a-mounted-subvolume-was-called-missing.md)
+- [A moved archive could not mend its list of sources](operating/a-moved-archive-could-not-mend-its-sources.md)
 - [A new number parts two gateways, or strands a device](operating/merge-parts-two-gateways.md)
 - [A new spare made a fork that nobody could merge](operating/a-new-spare-made-a-fork-for-good.md)
 - [A page that was opened with no daemon gave zeros](operating/a-page-with-no-daemon-gave-zeros.md)
@@ -270,6 +277,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [O901: A vehicle that a neighbour still heard was called dead](operating/o901-a-vehicle-was-called-dead.md)
 - [O991: a shared backup cannot mend a list of sources](operating/o991-shared-backup-cannot-mend-sources.md)
 - [O1400: A vehicle never called a far copy clear](operating/o1400-a-vehicle-never-said-clear.md)
+- [O2811: A damaged segment needs room in the temporary folder](operating/o2811-a-damaged-segment-needs-room.md)
+- [O2850 to O2852: Reports that ask nobody](operating/reports-that-ask-nobody.md)
 - [One damaged file kept later ones from being attached](operating/damaged-file-stopped-attaching.md)
 - [One gateway had a sound device flagged in others' names](operating/hearsay-replaced-own-reports.md)
 - [One gateway hid every newcomer](operating/one-gateway-hid-newcomers.md)
@@ -281,6 +290,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Small faults of the mirror and its readers](operating/small-faults-at-the-surface.md)
 - [The board read its archive only at the start](operating/the-board-read-its-archive-once.md)
 - [The cable carried alarms, but not the roster that checks them](operating/the-cable-carried-no-roster.md)
+- [The dead were not yet called silent](operating/the-dead-were-not-yet-silent.md)
 - [The map showed a fall under Healthy](operating/healthy-beside-a-fall.md)
 - [The page hid the first gas alarm, and marked alarms that were off the screen](operating/the-page-hid-the-first-gas-alarm.md)
 - [The sweep of drafts deleted a user's files](operating/sweep-deleted-a-users-files.md)
@@ -355,6 +365,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A trial took the place of a mirror of 0.5](records/trial-took-an-old-mirrors-place.md)
 - [A true `clear` failed its test](records/a-true-clear-failed-its-test.md)
 - [A vehicle counted copies that were erased](records/vehicle-counts-erased-copies.md)
+- [A vehicle issued stamps with one copy, among sound neighbours](records/a-vehicle-issued-stamps-with-one-copy.md)
+- [A vehicle's alarm waited for a lead that had lost it](records/a-vehicles-alarm-waited-for-its-lead.md)
 - [A vehicle's entry could have no lead](records/a-vehicles-entry-had-no-lead.md)
 - [A vehicle's second holder slept through its turn](records/second-holder-sleeps-through-its-turn.md)
 - [A walk outran the news of a cross-cut](records/walk-outruns-a-crosscut.md)
@@ -375,6 +387,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [An open file that was cut short streamed in silence](records/cut-file-streamed-in-silence.md)
 - [An upgraded mirror relieved a gateway of 0.6 unguarded](records/upgraded-mirror-emptied-an-old-gateway.md)
 - [Devices erased the last copy on the word of a list](records/erased-on-a-list.md)
+- [Each restart renewed a stuck neighbour's share](records/each-restart-renewed-a-stuck-neighbours-share.md)
 - [Exposure was understated after the loss of an issuer or its disk](records/exposure-after-a-loss-is-understated.md)
 - [H326: A liar's many starts kept its neighbours busy](records/h326-many-starts.md)
 - [Half of a pair counted as a far copy after a restart](records/half-a-pair-counted-after-a-restart.md)
@@ -382,7 +395,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Holders that kept pausing held a lost issuer's alarm up](records/pausing-holders-hold-an-alarm-up.md)
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
+- [L2300: A vehicle with a new disk stamped retries twice, beside their holders](records/l2300-a-vehicles-retry-beside-its-holders.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
+- [Many gets at once stalled a daemon](records/parallel-gets-stalled-a-daemon.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
 - [Mount tables were misread](records/mount-tables-were-misread.md)
 - [Nothing proved who sent a request](records/nothing-proves-who-sent-a-request.md)
@@ -514,7 +529,10 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [R781: A fall near a gateway at its limit takes old stamps](records/r781-fall-near-a-gateway-at-its-limit.md)
 - [R990: records are given up to an unmounted folder on its first use](records/r990-first-use-of-an-unmounted-folder.md)
 - [R1900: A first run gave records to a mount point that nothing listed](records/r1900-first-run-under-an-unlisted-mount-point.md)
+- [R2001: A trial that was confirmed once passed for the mirror's successor](records/r2001-a-confirmed-trial-passed-for-a-successor.md)
 - [R2003: A fall near a busy gateway took old stamps](records/r2003-fall-near-a-busy-gateway.md)
+- [R2810: Freeing can leave one copy](records/r2810-freeing-can-leave-one-copy.md)
+- [R2812: A reading outlasts its archive](records/r2812-a-reading-outlasts-its-archive.md)
 - [Readers guessed wrongly where a commit ended](records/half-of-a-commit.md)
 - [Readings took the room that was kept for alarms](records/readings-took-the-room-for-alarms.md)
 - [Records were given up to a disk that was not mounted](records/given-up-to-an-unmounted-disk.md)
@@ -545,6 +563,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [With three gateways, a failed archive still made stamps clear](records/third-gateway-hides-a-failed-archive.md)
 - [`collect --free` erased an alarm that a gateway was still owed](records/freed-alarm-never-crosses-the-cut.md)
 - [`collect --free` kept an alarm from the surface, and exited 0](records/freed-before-delivery.md)
+- [`collect` gave records to the old place of a moved archive](records/the-old-place-of-a-moved-archive.md)
 - [`get` counted a copy that was never kept](records/get-counts-a-copy-that-was-never-kept.md)
 - [`get` said clear of an archive that was gone](records/clear-on-a-word-from-before-the-request.md)
 
@@ -645,14 +664,17 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A chip's drift or correction loses the time for good](time/chip-drift-loses-the-time.md)
 - [A date that is put right on waking hides a pause](time/corrected-date-hides-a-pause.md)
 - [A fast laptop puts a mine a day ahead for good](time/fast-laptop-dates-an-era.md)
+- [A first rate that is measured in a storm stays](time/u18-first-rate-in-a-storm.md)
 - [A flag, or distance, splits a chain of NTP servers](time/a-flag-or-distance-splits-a-chain.md)
 - [A new era takes the time from a fresh capture](time/capture-before-a-new-era.md)
 - [A passed warning gives a late starter too low a ceiling](time/passed-warning-is-dated-too-early.md)
+- [A past reading that grew 5% wider](time/u19-past-reading-grew-wider.md)
 - [A pause that a rated chip shows is missed, or loses the time](time/pause-between-two-starts.md)
 - [A pause that feeds show is missed, or leaves no time](time/news-of-a-pause-stops-short.md)
 - [A pause that three chips showed is forgotten](time/pause-that-chips-showed-is-forgotten.md)
 - [A ruling on unrated chips was not saved](time/a-ruling-on-unrated-chips-was-not-saved.md)
 - [A shutdown that kills the daemon hides a set chip](time/shutdown-that-kills.md)
+- [A slew stretches an assurance](time/u15-slew-stretches-an-assurance.md)
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
@@ -665,6 +687,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Feeds show a pause, and are not heeded](time/feeds-show-a-pause.md)
 - [Feeds show no pause just after a blackout, or where no fault is tolerated](time/feeds-show-no-pause-without-a-mark.md)
 - [Four more places where unknown passed for known](time/unknown-feeds-and-chips.md)
+- [Nobody flagged a vehicle whose counter leapt in heavy traffic](time/leaping-vehicle-in-a-crowd.md)
 - [On full disks an era is founded twice](time/full-disks-found-an-era-twice.md)
 - [One NTP server counts as two feeds](time/one-server-counts-as-two-feeds.md)
 - [One source of time counts twice, in three more ways](time/one-source-counts-twice-again.md)
@@ -722,6 +745,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [T443: A chip that steps in a blackout](time/t443-coarse-trim.md)
 - [T453: Chips that a shutdown sets shift the time](time/t453-chips-set-at-shutdown.md)
 - [T963: An era from a fast laptop reached a stopped device](time/t963-an-era-from-a-fast-laptop.md)
+- [T1104: Dates that are set forward read as a pause](time/t1104-set-dates-read-as-a-pause.md)
 - [Time goes back beyond the neighbours of a sound disk](time/far-disk-keeps-no-time.md)
 - [Time is given before it is saved](time/time-is-given-before-it-is-saved.md)
 - [U12: Two members' leaps make a sound device blame its own clock](time/u12-two-leaps-blame-a-third-clock.md)
@@ -751,6 +775,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A guess at what an excerpt hides could be confirmed](verdicts/hidden-statements-were-not-salted.md)
 - [A late retry convicted a sound device of backdating](verdicts/late-retry-is-called-backdated.md)
 - [A later try stood for its event](verdicts/retry-stands-for-the-event.md)
+- [A merge lost the dates of keys and places](verdicts/a-merge-lost-the-dates-of-keys-and-places.md)
 - [A new gateway's note stood for the unit that it replaced](verdicts/new-units-note-stood-for-the-old.md)
 - [A note could take a row's UTC away](verdicts/a-note-took-utc-away.md)
 - [A rename changed who stamped an event](verdicts/renaming-changes-who-stamped.md)
@@ -776,6 +801,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [An archive's loss made its whole backup incomplete](verdicts/mending-spoilt-a-whole-backup.md)
 - [An honest bundle of 0.5 was refused for a mark in a name](verdicts/old-bundle-with-a-pasted-name.md)
 - [An unread gateway was counted as read](verdicts/unread-gateway-is-counted-as-read.md)
+- [An unread old unit passed a timeline](verdicts/an-unread-old-unit-passed-a-timeline.md)
 - [Another archive stood for a gateway's](verdicts/another-archive-stood-for-a-gateway.md)
 - [Bundles went wrong for a device that a merge had renumbered](verdicts/renumbered-devices-in-bundles.md)
 - [Control codes in names reached the terminal](verdicts/place-reverses-the-time-beside-it.md)
