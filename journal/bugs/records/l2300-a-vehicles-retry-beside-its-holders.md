@@ -6,7 +6,7 @@ Found by a tester that had not written the code (a model), on real processes wit
 
 **Cause.** Every wait for a lost log's holders left vehicles out, as theirs may be anywhere. A vehicle also links to only about five of those in range, which after a start need not be its holders.
 
-**Fix.** On several channels, a vehicle that has lost its log has a keyed event wait for up to 55 s from its start. Meanwhile it introduces itself to all that it hears and that the survey puts beside its peers.
+**Fix.** On several channels, a vehicle that has lost its log has a keyed event wait for up to 55 s from its start. Once a neighbour shows that it knew the vehicle before, it introduces itself to all that it hears and that the survey puts beside its peers.
 
 | each row adds to those above | runs that fail, of eight vehicles each |
 | --- | --- |
@@ -16,6 +16,8 @@ Found by a tester that had not written the code (a model), on real processes wit
 | in place of that, it waits the whole 55 s | none of 6 |
 
 The third row failed on a vehicle that heard no such device, so it can miss a holder's beacons for half a minute. That was not traced. One meeting took 47 s, so the bug stays open for those that take longer.
+
+At first any vehicle with an empty disk sought those. Every simulated vehicle starts so, which moved all cold starts: eight seeds of a working vein had 424 late stamps, for 218.
 
 **Test.** `RetryKey.OfAParkedVehicleWithANewDiskWaitsForItsHolders`, and `records/vehicles_retry_beside_its_holders.py`.
 

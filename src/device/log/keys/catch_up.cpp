@@ -28,7 +28,7 @@ bool CatchUp::is_unasked(DeviceId device) const {
 std::vector<DeviceId> CatchUp::to_seek() const {
   std::vector<DeviceId> sought;
   // It links to only a few of those in range, and has no time to try the rest in turn.
-  if (context_.is_vehicle(context_.self()) && is_meeting()) {
+  if (context_.is_vehicle(context_.self()) && has_lost_some() && is_meeting()) {
     for (const RadioPeer& peer : context_.peers()) {
       for (const DeviceId device : surroundings_.heard_by(peer.device)) {
         if (is_unasked(device) && !net::contains(sought, device)) sought.push_back(device);
