@@ -49,6 +49,8 @@ TEST(Load, OfTheTargetAndTheAccidentsIsWithinTheCapacity) {
     EXPECT_EQ(devices_over_capacity(load_of(scenario)), 0U) << name;
     EXPECT_TRUE(describe_setup(Mine(scenario), "sim").within_capacity)
         << name << " has an excuse on other seeds";
+    const auto& [toml, layout_csv, overrides] = scenario.source;
+    EXPECT_TRUE(parse_scenario(toml, layout_csv, overrides, scenario.name + ".toml").within_capacity) << name;
   }
 }
 

@@ -5,9 +5,7 @@
 namespace meshtime::lab::processes {
 
 Scenario Source::parse() const {
-  Scenario scenario = parse_scenario(texts.toml, texts.layout_csv, texts.overrides);
-  scenario.name = name;
-  return scenario;
+  return parse_scenario(texts.toml, texts.layout_csv, texts.overrides, name + ".toml");
 }
 
 DeviceSet DeviceSet::of(std::span<const DeviceNumber> devices) {

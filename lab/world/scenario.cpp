@@ -290,8 +290,8 @@ Scenario with_events(Scenario scenario, const std::filesystem::path& file) {
 }
 
 Scenario parse_scenario(std::string_view toml, std::string_view layout_csv,
-                        const std::vector<std::string>& overrides) {
-  return read_scenario(toml, "scenario", overrides, [&](Keys& /*top*/) {
+                        const std::vector<std::string>& overrides, const std::string& file_name) {
+  return read_scenario(toml, file_name, overrides, [&](Keys& /*top*/) {
     return std::pair(std::string("layout"), std::string(layout_csv));
   });
 }

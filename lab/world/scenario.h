@@ -275,7 +275,8 @@ Scenario load_scenario(const std::filesystem::path& file, const std::vector<std:
 
 /// The same from memory, with the layout CSV given as text.
 Scenario parse_scenario(std::string_view toml, std::string_view layout_csv,
-                        const std::vector<std::string>& overrides = {});
+                        const std::vector<std::string>& overrides = {},
+                        const std::string& file_name = "scenario");
 
 /// The scenario with the `[[event]]` tables of a further file too, and that file's name. Throws BadInput.
 Scenario with_events(Scenario scenario, const std::filesystem::path& file);
