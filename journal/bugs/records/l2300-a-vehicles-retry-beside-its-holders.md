@@ -13,7 +13,7 @@ Found by a tester that had not written the code (a model), on real processes wit
 | it waits 32 s, as a fixed device does | 1 of 1 |
 | it seeks those beside its peers | 2 of 3 |
 | it waits on while it hears one that has not answered | 1 of 3 |
-| in place of that, it waits the whole 55 s | none of 6 |
+| in place of that, it waits the whole 55 s | none of 9 |
 
 The third row failed on a vehicle that heard no such device, so it can miss a holder's beacons for half a minute. That was not traced. One meeting took 47 s, so the bug stays open for those that take longer.
 
