@@ -159,6 +159,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [The same cost at any age](archive/cost-at-any-age.md) | With 22 million stamps every goal is met, but a question still costs a little for each segment. | Stands. |
 | [The stream gives the timeline's verdicts](archive/one-verdict-for-every-reader.md) | `events` now asks the class that `timeline` asks, for each line's name, caution and doubt, and tells of later doubts by default. A follower still hands over a new event without waiting for the archive to be judged. | Stands, but [what a consumer was told is now one state](archive/what-a-consumer-was-told.md). |
 | [What a consumer was told is one state, which its cursor names](archive/what-a-consumer-was-told.md) | `events` judges whatever may have changed as it would a new event, and compares that with one set of what the consumer was told. The cursor's sum names that set, through a file that all consumers share. | Stands. |
+| [What a mended archive is owed](archive/what-a-mended-archive-is-owed.md) | A loss makes every source so far owed, in the archive's own list, until it is read again or a backup stands for it. That keeps a doubt through mending and collecting, and ends it after a restore. | Stands. |
 | [What clears an unread source](archive/decision-unread-parts.md) | A failed reading stayed a fault until the archive held all that it might have missed. | Replaced by [signed heads](archive/signed-heads.md). |
 | [Where a counter carries time](archive/decision-unbroken-counters.md) | A counter carries time only along stretches in which neighbours are shown to have watched it. | Stands. |
 | [Whole commits in the open file](archive/whole-commits.md) | The open file is a log that is only appended to, so no reader or copier meets half a commit. | Stands. |
@@ -221,6 +222,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Faults of whole hosts](lab/faults-of-hosts.md) | Hosts step their clocks forward to each other, and log a pause or partition only on evidence that it was no overload. | Stands. |
 | [Figures of earlier versions](lab/figures-of-earlier-versions.md) | These are the figures of 0.1 to 0.4, kept to compare against. | A measurement of its day. |
 | [Frames between hosts](lab/ferry.md) | Hosts send frames in batches and wait less for each other, which took twelve machines from 0.2 of real time to between 0.57 and 0.85. | Stands. |
+| [Gateways that share an archive](lab/gateways-that-share-an-archive.md) | Emulated gateways cost more than real ones, as they share one archive. Waiting for its lock fed on itself, and now takes a twentieth of the wakes. | Stands. |
 | [Holding devices to "beyond a fall in a minute"](lab/following-each-record.md) | The lab watches each finished write, and calls a stamp clear once two copies have over 20 devices between them. | Stands. |
 | [How the checker decides that intervals agree](lab/checker.md) | One exact pass in order of true time decides whether all intervals fit one time line. | Stands. |
 | [Joining a drawing's lines without losing any](lab/joining-lines.md) | Lines are joined only across gaps, never along themselves, and an assertion balances the metres read against those planned and left out. A plan's layout lists the true place of each device. | Stands. |

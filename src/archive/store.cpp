@@ -227,7 +227,8 @@ SnapshotPtr Store::snapshot() {
 }
 
 Store::Alone Store::lock() {
-  Alone alone{std::unique_lock(mutex_), lock_within(folder_ / kAddingLock, options_.patience)};
+  Alone alone{std::unique_lock(mutex_),
+              lock_within(folder_ / kAddingLock, options_.patience, options_.between_tries_to_lock)};
   if (!alone.programs) throw Busy(fmt::format("another program keeps {} locked", folder_.string()));
   return alone;
 }
@@ -254,7 +255,8 @@ SnapshotPtr Store::writable() {
   if (open != nullptr && open->condition.takes_more() && open->condition.bytes < options_.open_bytes &&
       (open->condition.file_bytes < 2 * options_.open_bytes || open->condition.bytes == 0))
     return now;
-  if (open == nullptr) std::ranges::for_each(now->losses(), options_.on_loss);
+  for (const std::string& loss : open == nullptr ? now->losses() : std::vector<std::string>())
+    options_.on_loss(loss, any_journal());
   now = begin_file(*now);
   if (now->newest() == nullptr)
     throw std::runtime_error(folder_.string() + " was changed by another program");
