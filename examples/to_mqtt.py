@@ -119,6 +119,8 @@ class Outbox:
                 label, turn);
             CREATE INDEX IF NOT EXISTS by_turn ON waiting(kind, due, turn);
             CREATE INDEX IF NOT EXISTS by_source ON waiting(topic, label, turn) WHERE kind = 'alarms';
+            CREATE INDEX IF NOT EXISTS put_off_by_due ON waiting(kind, topic, due) WHERE due > 0;
+            CREATE INDEX IF NOT EXISTS put_off_by_turn ON waiting(topic, turn) WHERE due > 0;
             CREATE INDEX IF NOT EXISTS by_event ON waiting(event);
             UPDATE waiting SET due = 0 WHERE due > 0;""")
         self.read: str | None
@@ -129,6 +131,7 @@ class Outbox:
         self.passed: str | None = None  # The cursor after stamps that were passed over since `read`.
         self.save_at = self.pass_at = self.verdicts_paid_at = 0.0
         self.rests_until = dict.fromkeys(KINDS, 0.0)
+        self.last_retried = dict.fromkeys(KINDS, "")  # A topic.
 
     def add(self, event: dict[str, Any]) -> bool:
         """False if it is passed over."""
@@ -151,20 +154,32 @@ class Outbox:
                             (SELECT count(*) FROM (SELECT DISTINCT label {of_device} LIMIT {MOST_IN_FLIGHT})))""",
                                      {"topic": topic, "label": label}).fetchone()[0])
 
+    def some(self, where: str, order: str, most: int, busy: set[int], *values: object) -> list[Message]:
+        """No verdict passes an earlier word on its event."""
+        return [Message(*row) for row in self.rows.execute(f"""
+            SELECT number, kind, topic, text, unheard_since, due, turn FROM waiting AS this {where}
+            AND number NOT IN ({','.join(map(str, busy))})
+            AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
+            ORDER BY {order}, number LIMIT ?""", (*values, most))]
+
+    def retries(self, kind: str, most: int, busy: set[int], now: float) -> list[Message]:
+        """They go round the topics, and round each topic's messages, so none that fail can keep another out."""
+        def first_after(topic: str) -> list[Message]:
+            return self.some("INDEXED BY put_off_by_due WHERE kind = ? AND topic > ? AND due > 0 AND due <= ?",
+                             "topic, due", 1, busy | {each.number for each in found}, kind, topic, now)
+        found: list[Message] = []
+        while len(found) < most and (one := first_after(self.last_retried[kind]) or first_after("")):
+            found += one
+            self.last_retried[kind] = one[0].topic
+        return found
+
     def next(self, busy: set[int], most: int, most_but_alarms: int) -> list[Message]:
-        """Alarms get the places first, and then some verdicts. No verdict passes an earlier word on its event."""
-        def some(kind: str, when: str, order: str) -> list[Message]:
-            return [Message(*row) for row in self.rows.execute(f"""
-                SELECT number, kind, topic, text, unheard_since, due, turn FROM waiting AS this
-                WHERE kind = :kind AND {when}
-                AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
-                ORDER BY {order}, number LIMIT :most""", {"kind": kind, "now": now, "most": most + len(busy)})
-                if row[0] not in busy]
+        """Alarms get the places first, and then some verdicts."""
         now, found = time.monotonic(), []
         for kind in KINDS if most_but_alarms else KINDS[:1]:
-            found += some(kind, "due = 0", "turn")
+            found += self.some("WHERE kind = ? AND due = 0", "turn", most, busy, kind)
             if now >= self.rests_until[kind]:
-                found += some(kind, "due > 0 AND due <= :now", "turn, due" if kind == "alarms" else "due, turn")
+                found += self.retries(kind, most if kind == "alarms" else min(most, most_but_alarms), busy, now)
         found.sort(key=lambda each: (KINDS.index(each.kind), each.turn if each.kind == "alarms" else each.number))
         self.verdicts_paid_at = max(self.verdicts_paid_at, now - MOST_IN_FLIGHT / VERDICTS_AHEAD)
         ahead = int((now - self.verdicts_paid_at) * VERDICTS_AHEAD)
@@ -176,6 +191,11 @@ class Outbox:
 
     def remove(self, message: Message) -> None:
         self.rows.execute("DELETE FROM waiting WHERE number = ?", (message.number,))
+
+    def reopen(self, topic: str) -> None:
+        """Each message that gets through lets two more of its topic go, whatever rest other topics cause."""
+        self.rows.execute("""UPDATE waiting SET due = 0 WHERE number IN (
+            SELECT number FROM waiting WHERE topic = ? AND due > 0 ORDER BY turn, number LIMIT 2)""", (topic,))
 
     def put_off(self, message: Message, wait_s: float = REST_S) -> None:
         """If a whole topic is refused, only a few of its messages are tried again at a time."""
@@ -321,6 +341,8 @@ class Broker:
                 return self.put_off(message._replace(unheard_since=since), min((now - since) / 4, 20))
             self.report(topic, f"no subscriber came for this alarm, which is given up: {message.text}")
         self.outbox.remove(message)
+        if reason != NO_SUBSCRIBER:
+            self.outbox.reopen(topic)
 
     def run(self, wait_s: float) -> None:
         if not self.client and time.monotonic() >= self.connect_at:
