@@ -76,6 +76,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A revocation stopped the MQTT bridge's readings](library/verdicts-stopped-the-bridges-readings.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
 - [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
+- [A sample clock trusted ties that it had not compared](library/sample-clock-trusted-ties-that-it-had-not-compared.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
 - [A stuck sensor held up the MQTT bridge's alarms](library/a-stuck-sensor-held-up-the-bridges-alarms.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
@@ -130,6 +131,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Python took every row for a possible retry](library/python-took-every-row-for-a-retry.md)
 - [Python yielded an error as an event](library/python-yields-an-error-as-an-event.md)
 - [R2002: The MQTT bridge flooded its broker's queue](library/r2002-the-bridge-flooded-its-broker.md)
+- [Refused alarms starved the MQTT bridge's retries](library/refused-alarms-starved-the-bridges-retries.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
 - [The MQTT bridge fell ever further behind a mirror on a timer](library/the-bridge-fell-behind-a-mirror-on-a-timer.md)
 - [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)

@@ -10,6 +10,6 @@ Fixed. Found by a tester that had not written the code (a model).
 
 Keeping it as a tie like any other was the first idea. A caller who tries the same sample again would then be told that it is out of order.
 
-**What remains.** Spans of two starts cannot be compared. So a loss while the daemon restarts shows only at the next tie that has a time.
+**What remained.** Spans of two starts could not be compared, which [a later fix](sample-clock-trusted-ties-that-it-had-not-compared.md) mends.
 
 **Test.** `SampleClock.TiesWithNoTime*` and `clients/sample_clock_misses_a_reset_with_no_time.py`.

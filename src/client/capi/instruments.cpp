@@ -86,8 +86,9 @@ void meshtime_sample_clock_close(meshtime_sample_clock* clock) { delete clock; }
 
 meshtime_result meshtime_tie(meshtime_sample_clock* clock, int64_t sample, const meshtime_span* taken,
                              int64_t timeout_ns) try {
-  const Span span = checked(*taken);
-  const Answer answer = time_of_tie(checked(clock), sample, span, checked_timeout(timeout_ns));
+  Span span = checked(*taken);
+  span.base = checked(clock).client.base_of(span.boot);
+  const Answer answer = time_of_tie(*clock, sample, span, checked_timeout(timeout_ns));
   const std::lock_guard lock(clock->mutex);
   clock->clock.tie(sample, span, answer);
   return MESHTIME_OK;

@@ -30,6 +30,10 @@ Ratchet::Line line_of(const Outlook& outlook, Counter counter) {
   return 2 * (outlook.boot + weigh(start, mix(1)) + weigh(ray.ns, mix(2)) + weigh(ray.gain, mix(3))) + 1;
 }
 
+Timestamps::Start start_of(const ipc::Snapshot& snapshot) {
+  return {snapshot.outlook.boot, snapshot.counter.origin, snapshot.counter.slept};
+}
+
 }  // namespace
 
 std::filesystem::path default_folder() {
@@ -133,8 +137,13 @@ Span Client::span_of(clockid_t clock, Nanos timestamp, Nanos error) {
           "it");
     }
   }
-  return timestamps_.place(clock, timestamp, error,
-                           {snapshot.outlook.boot, snapshot.counter.origin, snapshot.counter.slept});
+  return timestamps_.place(clock, timestamp, error, start_of(snapshot));
+}
+
+CounterBase Client::base_of(BootId boot) {
+  ipc::Snapshot snapshot;
+  if (Counter counter; page_.read(snapshot, counter)) timestamps_.note(start_of(snapshot));
+  return timestamps_.base_of(boot);
 }
 
 Deadline Client::deadline(MeshTime target, const Dial& dial) {

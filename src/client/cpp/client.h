@@ -46,6 +46,8 @@ class Client {
   Answer answer_over(const Span& span, Nanos timeout);
   /// See `Timestamps::place`.
   Span span_of(clockid_t clock, Nanos timestamp, Nanos error);
+  /// See `Timestamps::base_of`. The present start is known too, if it has a page.
+  CounterBase base_of(BootId boot);
   /// See `deadline_for`.
   Deadline deadline(MeshTime target, const Dial& dial);
   ipc::Report report();

@@ -45,10 +45,32 @@ void check_number(std::int64_t sample) {
   if (sample < -kLastSample || sample > kLastSample) throw BadInput("that sample's number is out of range");
 }
 
+/// `span` on the counter of `other`, if the two are known to count one clock.
+std::optional<Interval<Counter>> on_counter_of(const Span& other, const Span& span) {
+  if (span.boot == other.boot) return span.readings;
+  if (span.base.name == 0 || span.base.name != other.base.name) return std::nullopt;
+  const Nanos shift = span.base.origin - other.base.origin;
+  return moved(span.readings, {shift, shift});
+}
+
 }  // namespace
 
+bool SampleClock::Tie::compares_with(const Tie& other) const {
+  if (on_counter_of(span, other.span) || (answer.true_interval && other.answer.true_interval)) return true;
+  const bool one_group =
+      answer.group_interval && other.answer.group_interval && answer.group == other.answer.group;
+  return answer.era == other.answer.era && (one_group || (answer.interval && other.answer.interval));
+}
+
+bool SampleClock::Doubt::outlasts(const Tie& tie) const {
+  const auto refused = on_counter_of(tie.span, last.span);
+  if (!refused) return tie.sample < last.sample;
+  return tie.span.readings.earliest < refused->earliest && (tie.sample < last.sample || is_recount);
+}
+
 bool SampleClock::Tie::narrow(const Tie& other) {
-  if (span.boot == other.span.boot && !meet(span.readings, other.span.readings)) return false;
+  const auto readings = on_counter_of(span, other.span);
+  if (readings && !meet(span.readings, *readings)) return false;
   if (!meet(answer.true_interval, other.answer.true_interval)) return false;
   if (answer.era != other.answer.era) return true;
   const bool one_group = answer.group_interval && answer.group == other.answer.group;
@@ -74,7 +96,7 @@ Interval<Nanos> SampleClock::elapsed(std::int64_t from, std::int64_t to) const {
 SampleClock::Tie SampleClock::carry(const Tie& tie, std::int64_t sample) const {
   const Interval<Nanos> passed = elapsed(tie.sample, sample);
   return {sample,
-          {moved(tie.span.readings, at_any_rate(passed, kAnyCounterPpb)), tie.span.boot},
+          {moved(tie.span.readings, at_any_rate(passed, kAnyCounterPpb)), tie.span.boot, tie.span.base},
           carried(tie.answer, passed)};
 }
 
@@ -83,24 +105,29 @@ bool SampleClock::fit(Tie tie, const Tie& other) const {
   return std::abs(apart_ns) <= kFurthestNs && tie.narrow(carry(other, tie.sample));
 }
 
+bool SampleClock::is_linked(const Tie& tie) const {
+  if (!ties_.empty() && tie.compares_with(ties_.back())) return true;
+  if (!untimed_) return ties_.empty();
+  // A first tie may be tried again with another span.
+  return untimed_is_linked_ &&
+         (tie.compares_with(*untimed_) || (ties_.empty() && tie.sample == untimed_->sample));
+}
+
 void SampleClock::refuse_unless_it_follows(const Tie& tie) {
-  const Tie& last = ties_.back();
-  const bool is_later = tie.sample > last.sample;
-  const auto has_time = [](const Answer& answer) {
-    return answer.interval || answer.group_interval || answer.true_interval;
-  };
+  if (ties_.empty() && !untimed_) return;
+  const Tie& last = ties_.empty() ? *untimed_ : ties_.back();
+  const Tie& furthest = untimed_ ? *untimed_ : last;
+  const bool went_back = tie.sample <= furthest.sample;
   // A count that has gone back needs evidence that it is still the same count.
-  const auto agrees = [&](const Tie& other) {
-    return fit(tie, other) && (tie.sample > other.sample || tie.span.boot == other.span.boot ||
-                               (has_time(tie.answer) && has_time(other.answer)));
-  };
-  const bool fits = agrees(last) && (!untimed_ || agrees(*untimed_));
+  const bool fits =
+      fit(tie, last) && fit(tie, furthest) && (!went_back || is_linked(tie) || tie.compares_with(furthest));
   if (!fits) {
-    const bool went_back = !is_later || (untimed_ && tie.sample <= untimed_->sample);
-    doubt_ = {.only = doubt_ ? std::nullopt : std::optional(tie),
-              .is_recount = went_back || (doubt_ && doubt_->is_recount)};
+    const bool is_recount = went_back || (doubt_ && doubt_->is_recount);
+    doubt_ = {.last = doubt_ && doubt_->outlasts(tie) ? doubt_->last : tie,
+              .is_alone = !doubt_,
+              .is_recount = is_recount};
   }
-  if (!is_later)
+  if (!ties_.empty() && tie.sample <= last.sample)
     throw BadInput("ties must come in order, and the last was at sample " + std::to_string(last.sample));
   if (!fits) {
     throw BadInput("the tie at sample " + std::to_string(tie.sample) +
@@ -112,31 +139,32 @@ void SampleClock::refuse_unless_it_follows(const Tie& tie) {
 
 void SampleClock::check(std::int64_t sample, const Span& span) {
   check_number(sample);
-  if (ties_.empty()) return;
-  const Tie tie{sample, span, {}};
+  Tie tie{sample, span, {}};
   refuse_unless_it_follows(tie);
+  if (untimed_ && sample < untimed_->sample) return;
+  untimed_is_linked_ = is_linked(tie);
+  if (untimed_ && !doubt_) tie.narrow(carry(*untimed_, sample));
   untimed_ = tie;
 }
 
 void SampleClock::tie(std::int64_t sample, const Span& span, const Answer& answer) {
   check_number(sample);
   Tie tie{sample, span, answer};
-  if (!ties_.empty()) {
-    refuse_unless_it_follows(tie);
-    // The tolerance grows with distance, so in the end a tie fits whatever was lost. Lost samples never come
-    // back, though, so one that also contradicts the refused tie shows that none were.
-    const bool is_refuted = doubt_ && doubt_->only && !fit(tie, *doubt_->only);
-    const bool goes_on = !doubt_ || is_refuted;
-    tie.stretch = ties_.back().stretch + (goes_on ? 0 : 1);
-    if (goes_on) {
-      tie.narrow(carry(ties_.back(), sample));
-    } else if (doubt_->is_recount) {
-      ties_.clear();
-      guides_.clear();
-    }
-    doubt_.reset();
-    untimed_.reset();
+  refuse_unless_it_follows(tie);
+  const bool ends_doubt = doubt_ && !doubt_->outlasts(tie);
+  // The tolerance grows with distance, so in the end a tie fits whatever was lost. Lost samples never come
+  // back, though, so a later one that also contradicts the refused tie shows that none were.
+  const bool is_refuted = ends_doubt && doubt_->is_alone && !fit(tie, doubt_->last);
+  const bool goes_on = (!doubt_ || is_refuted) && is_linked(tie);
+  tie.stretch = (ties_.empty() ? 0 : ties_.back().stretch) + (goes_on ? 0 : 1);
+  if (goes_on && !ties_.empty()) tie.narrow(carry(ties_.back(), sample));
+  if (ends_doubt && !is_refuted && doubt_->is_recount) {
+    ties_.clear();
+    guides_.clear();
   }
+  if (ends_doubt) doubt_.reset();
+  if (untimed_ && untimed_->sample <= sample) untimed_.reset();
+  if (untimed_) untimed_is_linked_ = tie.compares_with(*untimed_) || (goes_on && untimed_is_linked_);
   make_room(ties_);
   ties_.push_back(tie);
   for (std::size_t i = ties_.size() - 1; i-- > 0;) {
@@ -185,10 +213,14 @@ SampleClock::Tie SampleClock::at(std::int64_t sample) const {
   const auto after = std::ranges::lower_bound(ties_, sample, {}, &Tie::sample);
   if (doubt_ && (after == ties_.end() || doubt_->is_recount))
     throw std::runtime_error("the clock has contradicted its rating or its count since its last good tie");
+  if (after == ties_.end() && untimed_ && !untimed_is_linked_)
+    throw std::runtime_error(
+        "the later ties cannot be compared with the last good one, so a loss would not show");
   if (after == ties_.end()) return carry(ties_.back(), sample);
   if (after->sample == sample) return carry(*after, sample);
   if (after->stretch != (after == ties_.begin() ? 0 : after[-1].stretch))
-    throw std::runtime_error("the clock contradicted its rating there, so samples may have been lost");
+    throw std::runtime_error(
+        "the clock contradicted its rating there, or could not be checked, so samples may have been lost");
   if (after == ties_.begin()) return carry(*after, sample);
   Tie found = carry(after[-1], sample);
   Tie other = carry(*after, sample);

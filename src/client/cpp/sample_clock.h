@@ -23,7 +23,8 @@ class SampleClock {
   /// the two never have one, unless the next tie shows that the refused one alone was wrong.
   void tie(std::int64_t sample, const Span& span, const Answer& answer);
   /// For a tie that got no time. Its number and its span can still show a loss or a reset, and it then throws
-  /// as `tie` does. It ends no doubt, and may be tried again.
+  /// as `tie` does. If it can be compared with no other, samples past the last tie have no answer until one
+  /// can. It ends no doubt, and may be tried again.
   void check(std::int64_t sample, const Span& span);
   /// These throw std::runtime_error if nothing is known of it. The answer has no counter.
   [[nodiscard]] Answer answer(std::int64_t sample) const;
@@ -38,6 +39,8 @@ class SampleClock {
 
     /// Keeps what both allow, of the same sample. False if they contradict each other.
     bool narrow(const Tie& other);
+    /// Whether the two are on any one clock, so that they could contradict each other.
+    [[nodiscard]] bool compares_with(const Tie& other) const;
   };
   /// A tie that was about as tight as any near it. Only these shape `time`, which proves nothing.
   struct Guide {
@@ -47,8 +50,12 @@ class SampleClock {
   };
   /// The ties that have not fitted since the last that did.
   struct Doubt {
-    std::optional<Tie> only;  ///< Unless there were several.
+    Tie last;
+    bool is_alone = false;
     bool is_recount = false;  ///< The count may have begun again, so that a number stands for two samples.
+
+    /// Whether `tie` may be from before whatever `last` showed, as one that is tried again may be.
+    [[nodiscard]] bool outlasts(const Tie& tie) const;
   };
 
   /// Bounds on the true time from one sample to another.
@@ -56,6 +63,8 @@ class SampleClock {
   [[nodiscard]] Tie carry(const Tie& tie, std::int64_t sample) const;
   [[nodiscard]] bool fit(Tie tie, const Tie& other) const;
   void refuse_unless_it_follows(const Tie& tie);
+  /// Whether a chain of comparisons leads to it from the last tie, or else from the first that had no time.
+  [[nodiscard]] bool is_linked(const Tie& tie) const;
   [[nodiscard]] Tie at(std::int64_t sample) const;
   void guide_by(std::int64_t sample, const Answer& answer);
   [[nodiscard]] MeshTime guess(std::int64_t sample) const;
@@ -63,7 +72,8 @@ class SampleClock {
   double period_ns_;
   double tolerance_;
   std::vector<Tie> ties_;
-  std::optional<Tie> untimed_;  ///< The last since those that had no time, and fitted.
+  std::optional<Tie> untimed_;  ///< The furthest past those that had no time, and fitted.
+  bool untimed_is_linked_ = true;
   std::vector<Guide> guides_;
   EraId era_;  ///< Of the guides.
   std::optional<Doubt> doubt_;

@@ -86,6 +86,86 @@ TEST(SampleClock, TiesWithNoTimeShowAResetEvenInAnotherStart) {
   }
 }
 
+void tie_at(SampleClock& clock, std::int64_t sample, const Span& span, Nanos truth) {
+  clock.tie(sample, span, answer_at(truth, truth, 1'000, 1'000));
+}
+
+/// In a start that began `boot` seconds into that run of the raw clock.
+Span span_of_start(BootId boot, Nanos raw, std::uint64_t run = 1) {
+  const Nanos origin = static_cast<Nanos>(boot) * kSecond;
+  Span span = span_at(raw - origin, 0, boot);
+  span.base = {run, origin};
+  return span;
+}
+
+TEST(SampleClock, TiesBeforeTheFirstTimeShowALossOrAReset) {
+  for (const std::int64_t sample : {0, 1'000, 2'990}) {
+    SampleClock clock(1000, 50);
+    clock.check(1'000, span_at(kSecond));
+    EXPECT_THROW(clock.check(sample, span_at(3 * kSecond)), BadInput);
+    // By then the loss is within the rating.
+    tie_at(clock, sample + 90'000'000, span_at(90'003 * kSecond), 90'003 * kSecond);
+    EXPECT_THROW((void)clock.answer(500), std::runtime_error);
+    EXPECT_TRUE(clock.answer(sample + 90'000'001).interval);
+  }
+}
+
+TEST(SampleClock, TheFirstTimeIsCarriedBackOnlyOverTiesThatCompare) {
+  for (const std::uint64_t run : {1U, 2U}) {
+    SampleClock clock(1000, 50);
+    clock.check(2'000, span_of_start(1, 2 * kSecond));
+    clock.check(4'000, span_of_start(3, 4 * kSecond, run));
+    tie_at(clock, 5'000, span_of_start(3, 5 * kSecond, run), 5 * kSecond);
+    if (run == 1) {
+      EXPECT_TRUE(clock.answer(2'000).interval.value().contains({kEpoch + 2 * kSecond}));
+    } else {
+      EXPECT_THROW((void)clock.answer(2'000), std::runtime_error);
+    }
+  }
+}
+
+TEST(SampleClock, SpansOfTwoStartsOnOneRawClockShowALoss) {
+  SampleClock clock(1000, 50);
+  tie_at(clock, 2'000, span_of_start(1, 2 * kSecond), 2 * kSecond);
+  clock.check(4'000, span_of_start(3, 4 * kSecond));
+  EXPECT_TRUE(clock.answer(4'000).interval);
+  EXPECT_THROW(clock.check(5'990, span_of_start(5, 6 * kSecond)), BadInput);
+  EXPECT_THROW((void)clock.answer(5'990), std::runtime_error);
+}
+
+TEST(SampleClock, ATieThatComparesWithNoneHoldsAnswersBackUntilOneDoes) {
+  SampleClock clock = tied_at_sample_1000();
+  for (const std::int64_t sample : {4'000, 5'000}) {
+    clock.check(sample, span_at(sample * kMillisecond, 0, 2));
+    EXPECT_THROW((void)clock.answer(sample), std::runtime_error);
+  }
+  tie_at(clock, 6'000, span_at(6 * kSecond, 0, 2), 6 * kSecond);
+  EXPECT_TRUE(clock.answer(4'000).interval && clock.answer(7'000).interval);
+}
+
+TEST(SampleClock, TiesOfTwoStartsMayBeTriedAgain) {
+  for (const std::uint64_t run : {1U, 2U}) {
+    SampleClock clock(1000, 50);
+    tie_at(clock, 1'000, span_of_start(1, kSecond), kSecond);
+    clock.check(2'000, span_of_start(1, 2 * kSecond));
+    clock.check(4'000, span_of_start(3, 4 * kSecond, run));
+    tie_at(clock, 2'000, span_of_start(1, 2 * kSecond), 2 * kSecond);
+    tie_at(clock, 4'000, span_of_start(3, 4 * kSecond, run), 4 * kSecond);
+    for (const std::int64_t sample : {500, 1'500, 3'000, 5'000})
+      EXPECT_TRUE(clock.answer(sample).interval.value().contains({kEpoch + sample * kMillisecond}));
+  }
+}
+
+TEST(SampleClock, ATieFromBeforeALossOrAResetDoesNotRefuteIt) {
+  for (const std::int64_t sample : {0, 3'000}) {
+    SampleClock clock = tied_at_sample_1000();
+    clock.check(2'000, span_at(2 * kSecond));
+    EXPECT_THROW(clock.check(sample, span_at(5 * kSecond)), BadInput);
+    tie_at(clock, 2'000, span_at(2 * kSecond), 2 * kSecond);
+    EXPECT_THROW((void)clock.answer(3'000), std::runtime_error);
+  }
+}
+
 TEST(SampleClock, EverySampleIsInsideItsBounds) {
   for (unsigned seed = 1; seed <= 300; ++seed) {
     std::mt19937_64 random(seed);
@@ -275,6 +355,18 @@ TEST(Timestamps, OneFromBeforeARestartIsOfTheLastEraBeforeIt) {
   const Nanos taken = raw_now().ns;
   for (const BootId boot : {1U, 2U}) (void)timestamps.place(CLOCK_MONOTONIC_RAW, taken, 0, {boot, 5});
   EXPECT_EQ(timestamps.place(CLOCK_MONOTONIC_RAW, taken, 0, {3, taken + 1}).boot, 2);
+}
+
+TEST(Timestamps, StartsShareAClockUnlessTheHostSleptBetween) {
+  Timestamps timestamps;
+  timestamps.note({1, 10, 0});
+  timestamps.note({2, 20, 0});
+  timestamps.note({3, 30, 60 * kSecond});
+  EXPECT_EQ(timestamps.base_of(2).origin, 20);
+  EXPECT_NE(timestamps.base_of(1).name, 0U);
+  EXPECT_EQ(timestamps.base_of(1).name, timestamps.base_of(2).name);
+  EXPECT_NE(timestamps.base_of(2).name, timestamps.base_of(3).name);
+  EXPECT_EQ(timestamps.base_of(4).name, 0U);
 }
 
 TEST(WallSteps, NoReadingThatTheClockMayHaveGivenBeforeAStepIsPlaced) {

@@ -1,5 +1,7 @@
 #include "client/cpp/timestamps.h"
 
+#include <algorithm>
+
 #include "client/cpp/carry.h"
 #include "common/base/error.h"
 #include "device/bounds/windows.h"
@@ -40,10 +42,27 @@ Interval<RawTime> Timestamps::on_raw_clock(clockid_t clock, Nanos timestamp) {
   return steered_->locate(monotonic.earliest).hull(steered_->locate(monotonic.latest));
 }
 
+void Timestamps::note(Start start) {
+  constexpr std::size_t kMostNoted = 16;
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::find(noted_, start.boot, &Start::boot) != noted_.end()) return;
+  if (noted_.size() == kMostNoted) noted_.pop_front();
+  noted_.push_back(start);
+}
+
+CounterBase Timestamps::base_of(BootId boot) {
+  const std::lock_guard lock(mutex_);
+  const auto start = std::ranges::find(noted_, boot, &Start::boot);
+  if (start == noted_.end()) return {};
+  // No process outlasts a boot of its host, so only a suspend breaks the raw clock.
+  return {unbroken_name(1, {.slept = start->slept}), start->origin};
+}
+
 Span Timestamps::place(clockid_t clock, Nanos timestamp, Nanos error, Start present) {
   if (error < 0 || error > 60 * kSecond) throw BadInput("a timestamp's error must be from 0 to 60 s");
   if (timestamp < 0 || timestamp > Nanos{1} << 62U)
     throw BadInput("no clock of this host gave that timestamp");
+  note(present);
   const std::lock_guard lock(mutex_);
   if (present.origin > latest_.origin) earlier_ = latest_;
   // A new era has a new boot and the same origin.

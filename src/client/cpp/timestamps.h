@@ -1,8 +1,10 @@
 // Places timestamps of the host's clocks on a device's counter.
 #pragma once
 
+#include <deque>
 #include <mutex>
 
+#include "common/base/host_clocks.h"
 #include "common/base/ids.h"
 #include "host/os/clock_history.h"
 #include "host/os/host_clock.h"
@@ -13,6 +15,7 @@ namespace meshtime::client {
 struct Span {
   Interval<Counter> readings;
   BootId boot = 0;
+  CounterBase base{};  ///< Where known, it lets spans of two starts be compared.
 };
 
 /// Which timestamps of the wall clock can be placed, given its steps. No I/O.
@@ -43,6 +46,10 @@ class Timestamps {
   /// For an instant that is past, and within `error` of when `clock` read `timestamp`. Throws BadInput, or
   /// std::runtime_error if it cannot be placed.
   Span place(clockid_t clock, Nanos timestamp, Nanos error, Start present);
+  /// Remembers where a start's counter lies on the raw clock, as `place` does too.
+  void note(Start start);
+  /// Its `name` is 0 unless that is one of the last starts that were noted.
+  CounterBase base_of(BootId boot);
 
  private:
   Interval<RawTime> on_raw_clock(clockid_t clock, Nanos timestamp);
@@ -52,6 +59,7 @@ class Timestamps {
   std::optional<ClockHistory> steered_;  ///< Of CLOCK_MONOTONIC. Made late, as a sandbox may forbid adjtimex.
   Start latest_;
   Start earlier_;
+  std::deque<Start> noted_;
 };
 
 }  // namespace meshtime::client
