@@ -15,3 +15,5 @@ The first two pass their bugs' tests, and make a sound mine unhealthy. Words can
 **What changed.** `status` says that "none" goes by the last minutes' words. `mine` says so if only lists speak for the far copies. Neither JSON has a field for that yet. A third count, of entries that are neither exposed nor proven, would be the true cure for the lists. It needs a new version of the local report and of the health that devices send.
 
 **Tests.** Two disabled ones in `clearance_test.cpp`. `records/audit_of_lying_far_holders.toml` holds five lying far holders against the disks: on seed 1, seven reports were too low, and no `clear` or count was false. It fails on any that is.
+
+**R2853.** That run also has two stamps that never get clear, one of them for over three minutes. They were first taken for a liar's, as their ids begin with 39. But that is a place in the roster: the issuer is device 0, which is sound, at the tunnel's end and next to a liar. The cause was not traced, and no fix was tried.

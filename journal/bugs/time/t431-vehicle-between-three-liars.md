@@ -41,4 +41,4 @@ The untrue survey has since been shown, as T2101. Two of the three liars were su
 
 ## Test
 
-`TwoNeighbourhoods.*` and `suspects/vehicle_between_three_liars.py`. With no survey: `suspects/unsurveyed_vehicle_between_three_liars.py` and `time/vehicle_asks_for_a_survey.py`. Open: `time/vehicle_on_an_untrue_survey.toml`.
+`TwoNeighbourhoods.*` and `suspects/vehicle_between_three_liars.py`. With no survey: `suspects/unsurveyed_vehicle_between_three_liars.py` and `time/vehicle_asks_for_a_survey.py`. Open: `time/vehicle_on_an_untrue_survey.py`.

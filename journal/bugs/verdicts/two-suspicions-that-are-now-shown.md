@@ -2,8 +2,8 @@
 
 Both were noted by readers of the code (models), and both are open. No fix was tried.
 
-**L2190.** A reader salvages a damaged segment into a temporary folder. With one bad page and no such folder, `timeline` exited 2 with no row, where it otherwise gave 40. Nothing is wrong or left behind. Salvaging into memory would instead bound a segment by the reader's memory, and one may have 4 GiB.
+**L2190.** A reader salvages a damaged segment into a temporary folder. With one bad page and no such folder, `timeline` exited 2 with no row, where it otherwise gave 40. Nothing is wrong or left behind. Salvaging into memory would instead bound a segment by the reader's memory, and one may have 4 GiB. It is the same bug as [O2811](../operating/o2811-a-damaged-segment-needs-room.md), and is listed under that name.
 
 **V2191.** A device that is killed within seconds of a stamp leaves what one would whose counter stepped just before it stamped, and which then died. The caution is the unknown answer, and costs no time or order.
 
-**Tests.** `archive/damaged_archive_needs_room_to_be_read.py` and `inquiry/last_stamp_before_a_crash_is_cautioned.py`.
+**Tests.** `archive/damaged_segment_needs_room_in_tmp.py` and `inquiry/last_stamp_before_a_crash_is_cautioned.py`.

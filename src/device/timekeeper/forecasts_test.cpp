@@ -144,7 +144,7 @@ TEST(Assurance, OutlooksKeepItThoughTheDeviceIsNotCalledAgain) {
 
 // The feeds come to differ from mesh time, so clocks and lines are slewed. The device may be held up at any
 // instant, and clients then go on with its last outlook.
-void expect_no_stretch_by_slews(std::initializer_list<std::uint64_t> seeds) {
+void expect_no_stretch_by_slews(std::initializer_list<std::uint64_t> seeds, int times_assured = 1) {
   std::size_t given = 0;
   for (const std::uint64_t seed : seeds) {
     TestRoom room(6, 2, seed);
@@ -170,7 +170,8 @@ void expect_no_stretch_by_slews(std::initializer_list<std::uint64_t> seeds) {
           widest = std::max(widest, read.interval.value().half_width());
         }
       }
-      EXPECT_LE(widest, figure.half_width.value()) << "it is wider than assured, on seed " << seed;
+      EXPECT_LE(widest, times_assured * figure.half_width.value())
+          << "it is wider than assured, on seed " << seed;
     }
   }
   EXPECT_GT(given, 5 * seeds.size());
@@ -182,6 +183,10 @@ TEST(Assurance, AClockThatIsBeingSlewedStretchesNoOutlookBeyondIt) {
 
 TEST(Assurance, DISABLED_NorDoesOneThatIsHeldUpJustAsItsBoundsShift) {
   expect_no_stretch_by_slews({71, 278, 311, 364});
+}
+
+TEST(Assurance, SuchAnOutlookIsAtMostTwiceAsWideAsAssured) {
+  expect_no_stretch_by_slews({71, 278, 311, 364}, 2);
 }
 
 }  // namespace

@@ -4,6 +4,8 @@ from pathlib import Path
 
 from rig import Simulation, require, require_rate, rows
 
+WORST_SHARE = 0.25  # Of one seed, by the open bug.
+
 
 def case(folder: Path) -> None:
     slow_shares = []
@@ -23,5 +25,6 @@ def case(folder: Path) -> None:
     require_rate(Path(__file__).with_name("_stamps_under_heavy_loss.toml"), folder, range(1, 13),
                  "--set", "duration_s=225", judge=judge)
     print("slow:", *slow_shares)
+    require(max(slow_shares) <= WORST_SHARE, f"a seed has more slow stamps than is known: {slow_shares}")
     require(max(slow_shares) <= 0.1,
             f"{sum(slow_shares) / len(slow_shares):.3f} of the last stamps wait over 2 s, by seed {slow_shares}")

@@ -1,4 +1,4 @@
-"""A fall near a busy gateway seldom takes more than the stamps of its last minute, even at a dead end."""
+"""A fall near a busy gateway takes only the stamps of its last minute, even at a dead end."""
 
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,8 +10,8 @@ from rig import require
 def case(folder: Path) -> None:
     def lost_on(seed: int) -> int:
         return old_stamps_lost("_busy_gateway_and_dead_end.toml", 500, folder / str(seed), "--seed", seed,
-                               "--set", "load.stamps_per_s=6", may_break=["lost_record"])
+                               "--set", "load.stamps_per_s=6")
 
     with ThreadPoolExecutor(2) as pool:
         lost = [*pool.map(lost_on, range(1, 13))]
-    require(sum(map(bool, lost)) <= 1 and sum(lost) <= 5, f"stamps that were over a minute old are lost: {lost}")
+    require(not any(lost), f"stamps that were over a minute old are lost: {lost}")

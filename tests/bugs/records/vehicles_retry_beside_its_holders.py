@@ -34,7 +34,9 @@ def stamped_twice(mine: Sleepers, number: int) -> int:
     began = time.monotonic()
     time.sleep(60 if CONTROL else 1)
     again = mine.client(number).stamp_all(events, timeout_s=90)
-    twice = sum(isinstance(new, meshtime.Stamp) and new.id != old.id for old, new in zip(first, again))
+    second = [new for old, new in zip(first, again) if isinstance(new, meshtime.Stamp) and new.id != old.id]
+    require(all(stamp.may_be_retry for stamp in second), f"a second stamp is not marked as a possible retry: {second}")
+    twice = len(second)
     print(f"vehicle {number} answers {time.monotonic() - began:.0f} s after its start, with {twice} second stamps")
     return twice
 

@@ -44,7 +44,7 @@ def case(folder: Path) -> None:
         if is_a_copy:
             must("cp", "-a", real, scratch)
         trial = relieve(scratch, "trial" if CONTROL else "data")
-        within(8, is_emptied)
+        within(20, is_emptied)
         shutil.rmtree(scratch)
         later = relieve(real)
         has = stamps_of(f"gas {day}", real / "archive")

@@ -1,6 +1,6 @@
 """A relieving mirror runs on a host of its own, with its archive on that host's root disk. The archive is collected
 onto a new disk, which is mounted over it, listed in /etc/fstab and confirmed. One day that disk is not mounted, so the
-mirror finds the old archive.
+mirror finds the old archive. That happens after one confirmation, and again after two.
 
 Right (docs/archive.md, Retention): "one on the root disk once another disk has been used" is refused.
 With CONTROL=1 the mirror runs on the gateway's own host.
@@ -54,6 +54,19 @@ def case(folder: Path) -> None:
         relieve()
         return within(8, lambda: "here" not in states(mine.archives[0]))
 
+    def require_no_loss_with_the_disk_away(day: str) -> None:
+        must("umount", outside / "srv")
+        a_day(mine, day)
+        code, said = relieve()
+        emptied = within(30, lambda: "here" not in states(mine.archives[0]))
+        must("mount", "--bind", disk, outside / "srv")
+        later = json.loads(relieve()[1].splitlines()[0])
+        has = stamps_of(day, disk / "archive")
+        require(not emptied and has == 100,
+                f"with its disk away the mirror exits {code}, remarks {json.loads(said)['remarks']}, and the gateway "
+                f"gives its records up. Once the disk is back the archive has {has} of {day}'s 100 stamps: "
+                f"{later['lacking']}")
+
     mine.settle()
     a_day(mine, "monday")
     until(lambda: relieve()[0] == 0, "the mirror")
@@ -67,19 +80,12 @@ def case(folder: Path) -> None:
     must("mount", "--bind", disk, outside / "srv")
     if not CONTROL:
         (root / "etc/fstab").write_text(f"LABEL=archive {home / 'srv'} ext4 nofail 0 2\n")
-    # After the first, it could still be a trial.
-    for _ in range(2):
-        assert there("segments", "confirm", archive)[0] == 0
-    a_day(mine, "tuesday")
-    until(relieved, "the relief by the new disk")
+    # After the first, it could still be a trial, so no relief is owed yet.
+    assert there("segments", "confirm", archive)[0] == 0
+    relieve()
+    require_no_loss_with_the_disk_away("tuesday")
 
-    must("umount", outside / "srv")
+    assert there("segments", "confirm", archive)[0] == 0
     a_day(mine, "wednesday")
-    code, said = relieve()
-    emptied = within(30, lambda: "here" not in states(mine.archives[0]))
-    must("mount", "--bind", disk, outside / "srv")
-    later = json.loads(relieve()[1].splitlines()[0])
-    has = stamps_of("wednesday", disk / "archive")
-    require(not emptied and has == 100,
-            f"with its disk away the mirror exits {code}, remarks {json.loads(said)['remarks']}, and the gateway gives "
-            f"its records up. Once the disk is back the archive has {has} of that day's 100 stamps: {later['lacking']}")
+    until(relieved, "the relief by the new disk")
+    require_no_loss_with_the_disk_away("thursday")

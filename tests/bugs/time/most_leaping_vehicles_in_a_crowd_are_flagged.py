@@ -5,7 +5,7 @@ from pathlib import Path
 from rig import Simulation, require
 
 SCENARIO = Path(__file__).with_name("_vehicle_leaps_in_a_crowd.toml")
-SEEDS, MISSES = range(1, 9), 3
+SEEDS, MISSES = range(1, 9), 1
 
 
 def case(folder: Path) -> None:

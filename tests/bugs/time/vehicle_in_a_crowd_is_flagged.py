@@ -9,7 +9,7 @@ from pathlib import Path
 
 from rig import require, run
 from rig.lab import LAB, write_mine
-from rig.simulated import rows
+from rig.simulated import OF_LATENESS, OF_SERVICE, rows
 from rig.sleepers import WORLD
 
 SEED = int(os.environ.get("SEED", 4))
@@ -37,7 +37,11 @@ def case(folder: Path) -> None:
     assert done.returncode in (0, 1), done
     print(*(line for line in done.stdout.splitlines() if line.startswith(("  note", "  promise", "promises"))),
           sep="\n")
-    leap_ns = int(json.loads((folder / "out/report.json").read_text())["start_ns"]) + LEAPS_S * 10**9
+    report = json.loads((folder / "out/report.json").read_text())
+    # Real processes on a busy host may be late, but never wrong.
+    others = {breach["kind"] for breach in report["broken"]} - {"unflagged"} - OF_SERVICE - OF_LATENESS
+    require(not others, f"broken promises: {', '.join(sorted(others))}")
+    leap_ns = int(report["start_ns"]) + LEAPS_S * 10**9
     after_s = [(int(row["true_ns"]) - leap_ns) // 10**9 for row in rows(folder / "out/flags.csv")
                if row["accused"] == str(FAULTY) != row["accuser"]]
     print("seconds from the leap to each flag:", *after_s)
