@@ -16,6 +16,8 @@ Mostly fixed. Found by a tester that had not written the code (a model). It came
 
 To search for each missed vehicle again would shut the fixed devices' cells, which is why that was dropped. It was not tried.
 
+Thinning stays, as the bug that it cured was worse: [ordinary heavy traffic](../../air/a-budget-for-vehicles.md) made leases lapse for all behind it. This one takes a faulty counter, and misleads only that vehicle.
+
 **What remains.** T2106. Flags come after 8 to 46 s, and on seeds 15 and 18 never, which was not traced. A vehicle could journal a fault that it finds in its own counter, as hosts do. That is untried.
 
 **Test.** `Link.SoIsAJumpInASilence*` and `time/most_leaping_vehicles_in_a_crowd_are_flagged.py`. Open: `time/vehicle_in_a_crowd_is_flagged.py`.
