@@ -647,6 +647,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [S940: An impostor widens vehicles](service/s940-an-impostor-widens-vehicles.md)
 - [S1001: A holder with a long log was never freed](service/s1001-slow-holder.md)
 - [S2009: A device that missed an era waits 36 s](service/s2009-missed-era-waits.md)
+- [S3300: The time stalls at a crowded fork](service/s3300-the-time-stalls-at-a-crowded-fork.md)
 - [Sleepers that restart beside a fall miss its heal](service/restarted-sleepers-miss-a-heal.md)
 - [The fix of S63 lost records in tunnels](service/s63-tunnels-gave-way-too.md)
 - [Two members failed in a hand-over (S981, open)](service/members-fail-in-a-hand-over.md)
