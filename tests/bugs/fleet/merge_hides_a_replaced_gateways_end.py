@@ -7,6 +7,7 @@ With CONTROL=1 they are merged from the folder that replaced the unit.
 
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from rig import Mine, archived, must, require, text, until
@@ -18,7 +19,7 @@ from rig.units import add_spare, ask_to_join
 RUNS_ON_S = 190
 
 
-def case(folder: Path) -> None:
+def case(folder: Path, beforehand: Callable[[Mine], None] = lambda mine: None) -> None:
     own_cache(folder)
     mine, archive = Mine(folder, 7, gateways=[0, 6], voters=range(4)), folder / "all"
     unit = add_spare(mine, [1, 2, 3])
@@ -28,6 +29,7 @@ def case(folder: Path) -> None:
     backup = Path(shutil.copytree(mine.authority, folder / "backup"))
     shutil.copy(mine.roster, mine.collector)
     follow(mine, archive)
+    beforehand(mine)
     mine.stamp(5, "calm")
     until(lambda: time.sleep(1) or "calm" in archived(archive) and command("timeline", archive).returncode == 0,
           "the mirror")
