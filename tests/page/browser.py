@@ -17,14 +17,24 @@ FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--d
          "--no-proxy-server", "--window-size=1440,1100"]
 
 
+def start_driver() -> tuple["subprocess.Popen[str]", str]:
+    """It draws a port that is free on IPv6, and exits if another program has that one on IPv4."""
+    for _ in range(10):
+        driver = subprocess.Popen(["chromedriver", "--port=0"], stdout=subprocess.PIPE, text=True)
+        assert driver.stdout
+        for line in driver.stdout:
+            if started := re.search(r"successfully on port (\d+)", line):
+                return driver, started[1]
+        driver.communicate()
+    raise OSError("chromedriver does not start")
+
+
 class Browser:
     def __init__(self) -> None:
-        self.driver = subprocess.Popen(["chromedriver", "--port=0"], stdout=subprocess.PIPE, text=True)
+        self.driver, port = start_driver()
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            assert self.driver.stdout
-            ports = (re.search(r"successfully on port (\d+)", line) for line in self.driver.stdout)
-            self.url = f"http://127.0.0.1:{next(filter(None, ports))[1]}/session"
+            self.url = f"http://127.0.0.1:{port}/session"
             flags = FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else [])  # As root it will not start otherwise.
             wanted = {"goog:chromeOptions": {"args": flags}, "goog:loggingPrefs": {"browser": "SEVERE"}}
             self.url += "/" + self.call("", {"capabilities": {"alwaysMatch": wanted}})["sessionId"]
