@@ -19,6 +19,23 @@ Two wrong turns in the spreading. Avoiding a neighbour only when two others had 
 
 `long_cut_test.cpp` divides every limit, disk and cut by 2,048. A true 96 hours on seven batteries ran at 30 to 80 times real time, and was stopped after eight hours: the busy device grew by 13 MB an hour, and each of its three holders by 7.
 
+## A true 96 hours
+
+[`four-days.toml`](../../experiments/long-cuts/four-days.toml) ran to its end at `1d4d1ea7`, on seed 30961, in 89 minutes of one core. It has 16 batteries and a stamp a second in all, so it tries the length of the cut, and not the room.
+
+| | |
+| --- | --- |
+| stamps issued with three copies; archived by the end | all 357,461; all |
+| wrong intervals, or exposure that went unsaid | none |
+| half-width at the end of the cut: mine-wide; p99 in the group throughout | 187 s; 24 µs |
+| after the heal | 10 ms at 239 s, and tight at the next look, at 449 s |
+| the backlog of 155,809 is archived: half; all | 47 minutes; 112 |
+| new stamps meanwhile reach an archive: typical; slowest 1% | 3.6 s; 24 |
+| new alarms meanwhile | about 1 s |
+| the 96 alarms that had waited, one an hour from one device | 51 to 93 s after the heal, oldest first |
+
+The backlog breaks promise 4, as was known. The late alarms were not known: none came in the first 50 s. That is not traced, and no short case shows it yet.
+
 ## The drain
 
 In `refuge.toml` the busy device has 54,650 entries waiting at the heal. The guess was that entries, not stamps, take the air: so a battery whose backlog was half an hour old made one entry a second, unless its clients awaited each stamp. [That patch](../../experiments/long-cuts/one-entry-a-second.patch) lost.
