@@ -21,6 +21,7 @@
 #include "inquiry/intake/archive_intake.h"
 #include "inquiry/intake/kept_lists.h"
 #include "inquiry/intake/live_source.h"
+#include "inquiry/intake/settlement.h"
 #include "mirror/bookmarks.h"
 #include "output.h"
 
@@ -153,6 +154,7 @@ class Collection {
       archive_.check_files(jobs_of(arguments));
     else if (std::ranges::any_of(sources_, is_archive))
       unread_s_ = date_now() - archive_.upkeep().reread_in_turn(archive_.snapshot()->segments);
+    settlement_.emplace(archive_);
     archive_.upkeep().mend();
     archive_.add({});
     for (const fs::path& source : sources_) rosters_.try_emplace(source);
@@ -236,7 +238,7 @@ class Collection {
     for (const Reading& each : taken_) lines.insert(lines.end(), each.begin(), each.end());
     const auto archives = static_cast<std::size_t>(std::ranges::count_if(sources_, is_archive));
     for (std::size_t each = 0; each < archives; ++each) mend_list(archive_, sources_[each], taken_[each]);
-    archive_.add_sources(lines);
+    archive_.add_sources(settlement_->complete(lines));
     for (std::size_t each = 0; each < archives; ++each) {
       // A seal names its sources, so it must not be here before they are listed.
       const auto other = sealed_.extract(sources_[each]);
@@ -297,6 +299,7 @@ class Collection {
     line.kind = kind_of_source("disk", intake_.owner_of(disk));
     try {
       intake_.take(disk, source);
+      settlement_->note_disk(disk, line);
       if (!disk.breakage().empty()) throw BadInput(disk.breakage());
     } catch (const std::exception&) {
       require_same_history(source);
@@ -322,6 +325,7 @@ class Collection {
     taken = {taken_now("archive", source)};
     noting_problem(taken[0], [&] {
       whole = take_archive(intake_, other.emplace(open_source(source, damage)), jobs_of(arguments_));
+      settlement_->note_archive(*other, whole.back());
     });
     taken = std::move(whole);
     if (other) sealed_.insert_or_assign(source, std::pair(*other, is_backup_or_restored(archive_, *other)));
@@ -383,6 +387,7 @@ class Collection {
     Provenance& read = taken.emplace_back(taken_now(kind_of_source("device", device.device()), source));
     noting_problem(read, [&] {
       safe = intake_.take(device, source);
+      settlement_->note_disk(device, read);
       require_same_history(source);
     });
     read.digest = device.digest();
@@ -460,6 +465,7 @@ class Collection {
   const Arguments& arguments_;
   Archive archive_;
   Intake intake_;
+  std::optional<Settlement> settlement_;
   std::vector<fs::path> sources_;
   std::set<std::string> passed_over_;
   bool is_new_;

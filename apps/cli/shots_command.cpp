@@ -17,6 +17,7 @@ using namespace inquiry;
 struct Shot {
   std::string name;
   std::set<std::string> ids;
+  std::map<Digest, std::set<std::string>> ids_of_file;  ///< A span's two ends are of one file.
   std::optional<Interval<Nanos>> late;
   std::string fault;  ///< Why nothing is proven, if so.
   std::string caution;
@@ -25,10 +26,10 @@ struct Shot {
 /// Times can be compared only on one of these.
 using Scale = std::pair<EraId, GroupId>;
 
-/// Whether the other end of a span may be missing from the `ids` of its shot.
-bool may_be_half(const VerifiedRecord& record, const std::set<std::string>& ids, const Exhibits& exhibits) {
+/// Whether the other end of a span may be missing from the `given` records of its shot.
+bool may_be_half(const VerifiedRecord& record, const Shot& given, const Exhibits& exhibits) {
   const Entry& entry = record.entry;
-  if (ids.size() > 1) return false;
+  if (given.ids_of_file.at(record.stamp().digest).size() > 1) return false;
   if (is_a_parted_end(entry, record.index)) return true;
   // Releases up to 0.7 did not mark that.
   if (entry.stamps.size() < kMaxStamps || exhibits.holds(entry.log, entry.seq + 1)) return false;
@@ -47,8 +48,11 @@ std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& ex
   std::vector<VerifiedRecord> records;
   for (const std::string& given : arguments.list("RECORD"))
     std::ranges::move(exhibits.with_its_batch(exhibits.open_event(given)), std::back_inserter(records));
-  for (const VerifiedRecord& record : records)
-    shots[issuer_now(record.entry, *exhibits.roster())].ids.insert(to_string(record.id()));
+  for (const VerifiedRecord& record : records) {
+    Shot& shot = shots[issuer_now(record.entry, *exhibits.roster())];
+    shot.ids.insert(to_string(record.id()));
+    shot.ids_of_file[record.stamp().digest].insert(to_string(record.id()));
+  }
   for (const VerifiedRecord& record : records) {
     Shot& shot = shots[issuer_now(record.entry, *exhibits.roster())];
     shot.name = issuer_name(record.entry, *exhibits.roster());
@@ -63,7 +67,7 @@ std::map<DeviceId, Shot> shots_of(const Arguments& arguments, const Exhibits& ex
       shot.fault = "a stamp is in doubt";
     } else if (timed.timing.no_later_than) {
       shot.fault = "a stamp may be a retry, made after the shot";
-    } else if (may_be_half(record, shot.ids, exhibits)) {
+    } else if (may_be_half(record, shot, exhibits)) {
       shot.fault = "its batch may go on in another entry: give the other end's record, or an archive with it";
     } else if (!in_range(bounds)) {
       shot.fault = by_group ? "a stamp has no group interval" : "a stamp has no mine-wide interval";

@@ -75,6 +75,8 @@ class Union {
     enrol();
     take_details();
     take_links();
+    while (take_ended_keys()) {
+    }
     // A device has at most two live keys.
     rotate();
     rotate();
@@ -103,12 +105,15 @@ class Union {
       if (!known.contains(own_keys(theirs_, device).front().key))
         (device < ours().size() ? displaced : others).push_back(device);
     }
-    std::vector<RosterEntry> entries;
+    std::vector<std::pair<std::optional<TrueTime>, std::vector<RosterEntry>>> admissions;
     std::vector<DeviceId> fresh;
     for (DeviceId number = ours().size(); !displaced.empty() || !others.empty(); fresh.push_back(number++)) {
       auto& queue = displaced.empty() || (!others.empty() && others.front() == number) ? others : displaced;
-      RosterEntry& entry = entries.emplace_back(details_of(theirs_, queue.front()).entry);
-      entry.key = own_keys(theirs_, queue.front()).front().key;
+      const KeyTerm first = own_keys(theirs_, queue.front()).front();
+      if (admissions.empty() || admissions.back().first != first.began)
+        admissions.push_back({first.began, {}});
+      RosterEntry& entry = admissions.back().second.emplace_back(details_of(theirs_, queue.front()).entry);
+      entry.key = first.key;
       entry.revoked = false;
       if (queue.front() != number) {
         united_.disputed.push_back(fmt::format("the other branch's {} is device {} from now on",
@@ -116,7 +121,8 @@ class Union {
       }
       queue.pop_front();
     }
-    united_.roster = now_.enrol(ours(), entries, true);
+    for (const auto& [since, entries] : admissions)
+      united_.roster = signer_(since).enrol(ours(), entries, true);
     note("enrols", fresh);
     const std::map<PublicKey, DeviceId> here = by_first_key(ours());
     const std::map<PublicKey, DeviceId> before = by_first_key(*base_);
@@ -200,6 +206,28 @@ class Union {
     }
     united_.roster = now_.survey(ours(), lists);
     if (!lists.empty()) united_.taken.push_back(fmt::format("surveys the links of {} devices", lists.size()));
+  }
+
+  /// Takes one step towards each key that both began and ended on their branch. False if none is left.
+  bool take_ended_keys() {
+    std::map<std::optional<TrueTime>, std::vector<NewKey>> keys;
+    std::map<std::optional<TrueTime>, std::vector<DeviceId>> old_keys;
+    for (const auto& [there, here, before] : numbers_) {
+      const std::vector<KeyTerm> said = own_keys(theirs_, there);
+      const std::vector<PublicKey> live = live_keys(ours(), here);
+      const auto oldest = live.empty() ? said.end() : std::ranges::find(said, live[0], &KeyTerm::key);
+      if (said.end() - oldest < 2 || !oldest->ended || oldest->revoked) continue;
+      const KeyTerm& next = oldest[1];
+      if (!next.ended) continue;
+      if (live.back() == next.key)
+        old_keys[oldest->ended].push_back(here);
+      else if (live.size() == 1 && std::ranges::count(ours().keys(here), next.key, &KeyTerm::key) == 0 &&
+               !ours().holder(next.key))
+        keys[next.began].push_back({here, next.key});
+    }
+    for (const auto& [since, some] : keys) united_.roster = signer_(since).rotate(ours(), some);
+    for (const auto& [since, devices] : old_keys) united_.roster = signer_(since).retire(ours(), devices);
+    return !keys.empty() || !old_keys.empty();
   }
 
   // Keys keep their dates, as only those tell a rotation from a new unit.

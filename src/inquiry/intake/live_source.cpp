@@ -96,8 +96,11 @@ bool LiveSource::may_await_receipts(const Entry& entry) const {
 void LiveSource::scan_if_served(Table table, const std::function<void(const LogId&, const Row&)>& visit) try {
   scan(table_key(table), [&](const Row& row) { visit(archive::log_in(row.key), row); });
 } catch (const SourceLost& refusal) {
-  // The daemons of earlier releases serve no such rows.
-  if (!std::string_view(refusal.what()).ends_with("not part of any log")) throw;
+  if (!is_unserved(refusal)) throw;
+}
+
+bool is_unserved(const SourceLost& refusal) {
+  return std::string_view(refusal.what()).ends_with("not part of any log");
 }
 
 std::vector<LogId> LiveSource::refilled() {
