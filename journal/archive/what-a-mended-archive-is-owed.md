@@ -26,4 +26,17 @@ A disk is owed whole, and a gateway up to how far it had been read. Where a segm
 
 Lists are merged when one archive collects another, and that goes wrong both ways. A backup would inherit a debt for what it holds, and a gateway's own archive would pay its debt by saying how far it has got. So `collect` works out what each side has whole, and adds lines until the joint list says that.
 
-A mirror reads its gateways again after a loss, and its notes go on, so it owes nothing for long. Nothing says when it has caught up, so `events` on a mirror goes on telling of the loss.
+A mirror reads its gateways again after a loss, so it owes nothing for long. Nothing says when it has caught up, so `events` on a mirror goes on telling of the loss.
+
+## What counts as payment
+
+The first version took the act of reading for payment, and judged each source by itself. A tester found five faults in that, three that ended a true doubt and two that kept a false one. The rule is now that a debt is paid by what the archive holds when the command ends. A source pays only if it still has what it gave, and the list of a damaged segment shows just what must come back.
+
+| option, rejected by reasoning | against it |
+| --- | --- |
+| List each `collect --free` | Disks also erase for room, and for other archives. Their index tells of all three |
+| Mark a short reading only while its disk is owed | A new archive of emptied disks would pay the debt of one that collects it |
+| Delete a mirror's notes at a loss | They also say how far its gateways had got, which other findings need |
+| Compare the backup's cursor with the counts of the lost file | A loss is listed with no counts, and merged lists have several archives' |
+
+An archive that was mended by an earlier command has lost that list, so only a backup with its latest readings, or the sources, can pay. A disk that was wiped does not know what it had, and its reading pays.

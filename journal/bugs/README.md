@@ -948,6 +948,14 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V2083: Mending or collecting an archive ended the doubt that its damage cast](verdicts/mending-ended-a-doubt.md)
 - [V2090: A seal that 0.7 made of a damaged archive was passed over](verdicts/an-old-seal-of-a-damaged-archive-is-passed-over.md)
 - [V2091 and V2092: `shots` misjudged where a batch ends](verdicts/shots-misjudges-where-a-batch-ends.md)
+- [V3100: A mended mirror lost the doubt of damage](verdicts/a-mended-mirror-lost-its-doubt.md)
+- [V3101: Freed disks ended the doubt of damage](verdicts/freed-disks-ended-a-doubt.md)
+- [V3102: A complete restore left sound stamps in doubt](verdicts/a-whole-restore-kept-a-doubt.md)
+- [V3103: Collecting a damaged archive with its backup doubted sound stamps](verdicts/one-collect-of-two-archives-kept-a-doubt.md)
+- [V3104: `shots` proved a shot from two first ends](verdicts/shots-proved-two-first-ends.md)
+- [V3105: A merge hid a buried gateway whose key had been rotated](verdicts/a-merge-dropped-a-middle-key.md)
+- [V3106: An archive that 0.7 mended had no doubt](verdicts/an-archive-that-0-7-mended-had-no-doubt.md)
+- [V3107: A merge gave sound stamps a caution on their dates](verdicts/a-merge-dated-a-new-device-late.md)
 - [`--around` a retry missed its event](verdicts/around-a-retry-misses-the-event.md)
 - [`--around` missed what followed a new era](verdicts/around-a-stamp-misses-the-next-era.md)
 - [`--within-m` and `--place` dropped sensors that were there](verdicts/nearby-sensor-is-left-out.md)

@@ -283,6 +283,36 @@ TEST(Merge, KeepsTheDatesThatTellARotationFromANewUnit) {
   }
 }
 
+TEST(Merge, KeepsKeysThatBeganAndEndedOnTheOtherBranch) {
+  const TestMine mine(4);
+  const auto at = [&](int minutes_ago) {
+    return RosterAuthority(mine.authority, kNoon - minutes_ago * kMinute);
+  };
+  const RosterPtr begun = at(9).rotate(*mine.roster, {{{1, test_key(41).public_key}}});
+  RosterPtr theirs = at(7).rotate(*at(8).retire(*begun, {{1}}), {{{1, test_key(42).public_key}}});
+  theirs = at(5).rotate(*at(7).retire(*theirs, {{1}}), {{{1, test_key(43).public_key}}});
+  theirs = at(5).retire(*theirs, {{1}});
+  for (const RosterPtr& backup : {mine.roster, begun}) {
+    const auto keys = merged(mine.authority, at(1).rename(*backup, {{3, "pump"}}), theirs)->keys(1);
+    ASSERT_EQ(keys.size(), 4U);
+    for (std::size_t each = 0; each < keys.size(); ++each) {
+      EXPECT_EQ(keys[each].began, theirs->keys(1).at(each).began);
+      EXPECT_EQ(keys[each].ended, theirs->keys(1).at(each).ended);
+    }
+  }
+}
+
+TEST(Merge, KeepsTheDateOnWhichADeviceWasAdmitted) {
+  const TestMine mine(4);
+  RosterEntry entry = mine.roster->entry(1).value();
+  entry.key = test_key(41).public_key;
+  entry.name = "monitor";
+  const RosterPtr theirs =
+      RosterAuthority(mine.authority, kNoon - 20 * kMinute).enrol(*mine.roster, {&entry, 1});
+  const RosterPtr ours = RosterAuthority(mine.authority, kNoon).rename(*mine.roster, {{3, "pump"}});
+  EXPECT_EQ(merged(mine.authority, ours, theirs)->keys(4).at(0).began, kNoon - 20 * kMinute);
+}
+
 TEST(Merge, UndoesNothingThatTheSpareHasSigned) {
   const TestMine mine(3);
   const RosterAuthority signer(mine.authority, kNoon);

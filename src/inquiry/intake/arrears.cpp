@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view kOwed = "owed";
 /// Another archive has made up for a disk, or for a gateway up to the time that follows.
 constexpr std::string_view kBack = "back";
+constexpr const char* kErased = "erased";
 constexpr const char* kAllDisks = "every disk so far";
 
 Provenance line_with(std::string_view word, MeshTime time, const std::string& gateway) {
@@ -28,25 +29,26 @@ RangeSet journals_in(const std::vector<std::string>& words) {
   return journals;
 }
 
-/// Whose journals its damage may have cost. Absent if it has none.
-std::optional<RangeSet> harm_to(const archive::Snapshot& files) {
-  if (!files.losses().empty()) return archive::any_journal();
-  RangeSet harmed;
-  for (const auto& segment : files.segments) {
-    for (const DeviceId device : segment->health().harmed) harmed.add({device, Seq{device} + 1});
-  }
-  return harmed.empty() ? std::nullopt : std::optional(harmed);
-}
-
 }  // namespace
 
 Arrears::Arrears(const std::vector<Provenance>& sources) {
-  for (const Provenance& line : sources) take(line);
+  for (auto line = sources.begin(); line != sources.end(); ++line) {
+    take(*line);
+    if (!tells_of_mending(*line)) continue;
+    const auto next = std::find_if_not(std::next(line), sources.end(), tells_of_loss);
+    if (next == sources.end() || next->name != kAllDisks) take_unlisted_loss();
+  }
+}
+
+void Arrears::take_unlisted_loss() {
+  has_unlisted_loss_ = true;
+  for (const Provenance& line : lines_of_debt(archive::any_journal())) take(line);
 }
 
 Arrears::Arrears(const Archive& archive) : Arrears(archive.sources()) {
-  // A gateway goes on from where it was, whereas a mirror reads all again.
+  // A gateway goes on from where it was, whereas a mirror reads all again, and only then has new notes.
   const bool goes_on = exists(archive.path() / kGatewayFile);
+  if (!goes_on && void_notes_.contains(sha256(bytes_of(archive.reached())))) return;
   for (const auto& [device, time] : reach_of(archive)) {
     Gateway& gateway = gateways_[kind_of_source("device", device)];
     if (!goes_on || gateway.whole >= gateway.owed) gateway.whole = std::max(gateway.whole, time);
@@ -57,13 +59,17 @@ void Arrears::take(const Provenance& line) {
   const std::vector<std::string> words = split_text(line.kind, ' ');
   if (words[0] == "disk" || words[0] == "device") {
     take_reading(line, "disk" + line.kind.substr(words[0].size()));
+  } else if (line.kind == kErased) {
+    erasures_.insert(line);
   } else if (tells_of_mending(line)) {
-    ++unlisted_;
+    if (line.digest) void_notes_.insert(*line.digest);
   } else if (words[0] == kOwed && line.name == kAllDisks) {
-    --unlisted_;
     has_lost_ = true;
     journals_ = empty() ? journals_in(words) : journals_ | journals_in(words);
-    for (auto& [name, disk] : disks_) disk = {disk.reading, true};
+    for (auto& [name, disk] : disks_) {
+      disk.owed = disk.readings.size();
+      disk.was_read_again = false;
+    }
     disks_owed_ = disks_.size();
   } else if (words[0] == kOwed) {
     Gateway& gateway = gateways_[line.name];
@@ -71,7 +77,7 @@ void Arrears::take(const Provenance& line) {
     gateway.owed = std::max(gateway.owed, time_in(line));
   } else if (line.kind == kBack) {
     if (const auto disk = disks_.find(line.name); disk != disks_.end())
-      disks_owed_ -= std::exchange(disk->second.is_owed, false) ? 1U : 0U;
+      disks_owed_ -= std::exchange(disk->second.owed, 0) > 0 ? 1U : 0U;
   } else if (words[0] == kBack || tells_of_reach(line)) {
     Gateway& gateway = gateways_[line.name];
     gateway.had = std::max(gateway.had, time_in(line));
@@ -82,11 +88,17 @@ void Arrears::take(const Provenance& line) {
 void Arrears::take_reading(const Provenance& line, const std::string& name) {
   Disk& disk = disks_[name];
   // A disk with a lasting fault gives as much as it did.
-  if (line.taken < disk.reading.taken ||
-      (disk.is_owed && !line.problem.empty() && line.problem != disk.reading.problem))
+  if (!disk.readings.empty() &&
+      (line.taken < disk.readings.back().taken ||
+       (disk.owed > 0 && !line.problem.empty() && line.problem != disk.readings.back().problem)))
     return;
-  disks_owed_ -= disk.is_owed ? 1U : 0U;
-  disk = {.reading = line, .was_read_again = line.problem.empty()};
+  if (erasures_.contains(line_of_erasure(line))) return disk.readings.push_back(line);
+  disks_owed_ -= disk.owed > 0 ? 1U : 0U;
+  disk = {.readings = {line}, .has_given_all = true, .was_read_again = line.problem.empty()};
+}
+
+Provenance Arrears::line_of_erasure(const Provenance& reading) {
+  return {reading.taken, kErased, std::nullopt, reading.name};
 }
 
 bool Arrears::empty() const {
@@ -99,7 +111,8 @@ std::optional<Interval<MeshTime>> Arrears::of_journal(DeviceId device) const {
   const auto own = disks_.find(kind_of_source("disk", device));
   if (!journals_.contains(device) || (own != disks_.end() && own->second.was_read_again)) return std::nullopt;
   // Any disk may have had copies of it.
-  if (own != disks_.end() ? own->second.is_owed : disks_owed_ > 0) return kAllTime;
+  if (own != disks_.end() && own->second.has_given_all ? own->second.owed > 0 : disks_owed_ > 0)
+    return kAllTime;
   std::optional<Interval<MeshTime>> when;
   for (const auto& [name, gateway] : gateways_) {
     if (const Interval<MeshTime> part{gateway.whole, gateway.owed}; part.earliest < part.latest)
@@ -111,46 +124,49 @@ std::optional<Interval<MeshTime>> Arrears::of_journal(DeviceId device) const {
 std::vector<Provenance> Arrears::lines_of_loss(const std::vector<Provenance>& sources,
                                                const std::map<DeviceId, MeshTime>& noted,
                                                const RangeSet& journals) {
-  std::string kind(kOwed);
-  for (const auto& [first, end] : journals.ranges()) kind += fmt::format(" {} {}", first, end);
-  std::vector lines{taken_now(kind, kAllDisks)};
   Arrears before(sources);
   for (const auto& [device, time] : noted)
     before.take(line_with(kBack, time, kind_of_source("device", device)));
-  for (const auto& [name, gateway] : before.gateways_) {
+  return before.lines_of_debt(journals);
+}
+
+std::vector<Provenance> Arrears::lines_of_debt(const RangeSet& journals) const {
+  std::string kind(kOwed);
+  for (const auto& [first, end] : journals.ranges()) kind += fmt::format(" {} {}", first, end);
+  std::vector lines{taken_now(kind, kAllDisks)};
+  for (const auto& [name, gateway] : gateways_) {
     if (gateway.had > MeshTime{}) lines.push_back(line_with(kOwed, gateway.had, name));
   }
   return lines;
 }
 
-void Arrears::join(const Archive& ours, const Archive& other, bool is_whole, std::vector<Provenance>& lines) {
-  if (const auto harmed = harm_to(*other.snapshot()))
-    std::ranges::move(lines_of_loss(lines, {}, *harmed), std::back_inserter(lines));
-  const std::vector<Provenance> sources = ours.sources();
-  const std::set<Provenance> listed(sources.begin(), sources.end());
-  Arrears joint(sources);
-  for (const Provenance& line : lines) {
-    if (!listed.contains(line)) joint.take(line);
-  }
-  if (!joint.has_lost_) return;
-  std::vector parts{Arrears(ours)};
-  if (is_whole) parts.emplace_back(other);
-  for (const auto& [name, disk] : joint.disks_) {
-    const auto has_it = [&name = name, &reading = disk.reading](const Arrears& part) {
-      const auto its = part.disks_.find(name);
-      return its != part.disks_.end() && !its->second.is_owed && its->second.reading == reading;
+std::vector<Provenance> Arrears::lines_of_joining(const std::vector<Provenance>& joint,
+                                                  const std::vector<Arrears>& parts) {
+  const Arrears all(joint);
+  std::vector<Provenance> lines;
+  if (!all.has_lost_) return lines;
+  for (const auto& [name, disk] : all.disks_) {
+    const auto is_back = [&parts, &name = name](const Provenance& reading) {
+      return std::ranges::any_of(parts, [&](const Arrears& part) {
+        const auto its = part.disks_.find(name);
+        return its != part.disks_.end() && its->second.owed == 0 &&
+               std::ranges::count(its->second.readings, reading) > 0;
+      });
     };
-    if (disk.is_owed && std::ranges::any_of(parts, has_it))
+    if (disk.owed > 0 && std::ranges::all_of(std::span(disk.readings).first(disk.owed), is_back))
       lines.push_back(taken_now(std::string(kBack), name));
   }
-  for (const auto& [name, gateway] : joint.gateways_) {
+  for (const auto& [name, gateway] : all.gateways_) {
     MeshTime whole;
-    for (Arrears& part : parts) whole = std::max(whole, part.gateways_[name].whole);
+    for (const Arrears& part : parts) {
+      if (part.gateways_.contains(name)) whole = std::max(whole, part.gateways_.at(name).whole);
+    }
     if (std::min(whole, gateway.owed) == std::min(gateway.whole, gateway.owed)) continue;
     // A gateway's own archive says how far it has got, whatever it lost on the way.
     if (whole < gateway.whole) lines.push_back(line_with(kOwed, gateway.owed, name));
     if (whole > MeshTime{}) lines.push_back(line_with(kBack, whole, name));
   }
+  return lines;
 }
 
 }  // namespace meshtime::inquiry

@@ -13,7 +13,7 @@ class Arrears {
   /// No source has yet to be read again.
   [[nodiscard]] bool empty() const;
   /// It has lost something, and has since read again all that it had read before.
-  [[nodiscard]] bool are_made_good() const { return has_lost_ && unlisted_ <= 0 && empty(); }
+  [[nodiscard]] bool are_made_good() const { return has_lost_ && !has_unlisted_loss_ && empty(); }
   /// In which the device may have logged something that the archive had, and lacks. Absent if there is none.
   [[nodiscard]] std::optional<Interval<MeshTime>> of_journal(DeviceId device) const;
 
@@ -21,14 +21,17 @@ class Arrears {
   static std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources,
                                                const std::map<DeviceId, MeshTime>& noted,
                                                const RangeSet& journals);
-  /// Adds to the `lines` that come of collecting another archive, so that the joint list owes just what
-  /// neither has. Unless it `is_whole`, that reading makes nothing good.
-  static void join(const Archive& ours, const Archive& other, bool is_whole, std::vector<Provenance>& lines);
+  /// Goes before a reading of a disk that no longer has some journal entries, which the archive lacks too.
+  static Provenance line_of_erasure(const Provenance& reading);
+  /// Lines to follow a `joint` list, so that it owes just what none of the `parts` has.
+  static std::vector<Provenance> lines_of_joining(const std::vector<Provenance>& joint,
+                                                  const std::vector<Arrears>& parts);
 
  private:
   struct Disk {
-    Provenance reading;  ///< The latest.
-    bool is_owed = false;
+    std::vector<Provenance> readings;  ///< The latest that stands for all before it, and those since.
+    std::size_t owed = 0;              ///< How many of the first of those.
+    bool has_given_all = false;        ///< The first is such a one.
     bool was_read_again = false;
   };
   struct Gateway {
@@ -39,14 +42,18 @@ class Arrears {
 
   explicit Arrears(const std::vector<Provenance>& sources);
   void take(const Provenance& line);
+  void take_unlisted_loss();
+  [[nodiscard]] std::vector<Provenance> lines_of_debt(const RangeSet& journals) const;
   void take_reading(const Provenance& line, const std::string& name);
 
   std::map<std::string, Disk> disks_;
   std::map<std::string, Gateway> gateways_;
   std::size_t disks_owed_ = 0;
+  std::set<Provenance> erasures_;
+  std::set<Digest> void_notes_;  ///< The file `reached`, as it was at each loss.
   RangeSet journals_;
   bool has_lost_ = false;
-  int unlisted_ = 0;  ///< Losses for which an earlier release listed nothing as owed.
+  bool has_unlisted_loss_ = false;  ///< An earlier release listed nothing as owed for it.
 };
 
 }  // namespace meshtime::inquiry

@@ -51,4 +51,7 @@ class LiveSource final : public Rows {
   std::optional<Digest> digest_;
 };
 
+/// The daemons of earlier releases serve fewer tables.
+bool is_unserved(const SourceLost& refusal);
+
 }  // namespace meshtime::inquiry

@@ -478,9 +478,12 @@ std::vector<Provenance> lines_of_loss(const std::filesystem::path& archive,
                                       const RangeSet& journals) {
   std::vector<Provenance> lines{taken_now(kMended, "what the archive had before it was mended")};
   lines[0].problem = what;
+  std::ostringstream text;
+  text << std::ifstream(archive / kReachedFile).rdbuf();
+  if (!text.view().empty()) lines[0].digest = sha256(bytes_of(text.view()));
   std::ranges::move(lines_of_lost_gateways(sources), std::back_inserter(lines));
   std::map<DeviceId, MeshTime> noted;
-  for (const auto& [gateway, notes] : read_notes(std::ifstream(archive / kReachedFile)))
+  for (const auto& [gateway, notes] : read_notes(std::istringstream(text.str())))
     noted[gateway] = notes.front().time;
   std::ranges::move(Arrears::lines_of_loss(sources, noted, journals), std::back_inserter(lines));
   return lines;

@@ -5,6 +5,7 @@ Right (docs/archive.md, Backup): collecting a backup mends an archive, so its ti
 With CONTROL=1 the file is lost after the second backup.
 """
 
+import shutil
 import signal
 from pathlib import Path
 
@@ -30,11 +31,13 @@ def case(folder: Path) -> None:
     sound = timeline(archive)[0]
     assert len(sound) == 4 and all(row["in_doubt"] == "0" for row in sound), sound
     min(archive.glob("segments/0*.db")).unlink()
+    at_once = shutil.copytree(archive, folder / "archive that is restored before the next backup")
+    text("collect", at_once, backup)
     command("collect", backup, archive)
     for _ in range(2):
         text("collect", archive, backup)
         text("collect", backup, archive)
-    for each in (archive, backup):
+    for each in (archive, backup, at_once):
         rows = timeline(each)[0]
         assert [row["id"] for row in rows] == [row["id"] for row in sound], rows
         doubted = [row["caution"] for row in rows if row["in_doubt"] == "1"]

@@ -1,0 +1,13 @@
+# V3105: A merge hid a buried gateway whose key had been rotated
+
+Found by a tester (a model), on real daemons.
+
+**How it showed.** After a merge from an old backup of the authority's folder, a timeline of the fall lacked a stamp and exited 0.
+
+**Cause.** The merge took only live keys. Without the middle one, no key ended just as the next began, which is what shows a new unit.
+
+**Fix.** It first signs again each key that began and ended on the other branch, with both dates.
+
+**What is left.** That stops where this branch has given the device a key of its own.
+
+**Tests.** `fleet/merge_hides_the_end_of_a_rotated_gateway.py` and `Merge.KeepsKeysThatBeganAndEndedOnTheOtherBranch`.

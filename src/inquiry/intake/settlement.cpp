@@ -1,0 +1,107 @@
+#include "inquiry/intake/settlement.h"
+
+#include "device/log/store/log_state.h"
+#include "inquiry/intake/live_source.h"
+#include "inquiry/intake/readings.h"
+#include "inquiry/intake/retirement.h"
+
+namespace meshtime::inquiry {
+
+Settlement::Settlement(const Archive& ours) : ours_(ours), harm_(harm_to(*ours.snapshot())) {
+  if (harm_.segments == 0) return;
+  mendings_ = std::ranges::count_if(ours.sources(), tells_of_mending) + harm_.segments;
+  unharmed_.emplace(ours);
+}
+
+Settlement::Harm Settlement::harm_to(const archive::Snapshot& files) {
+  if (!files.losses().empty()) return {archive::any_journal()};
+  Harm harm;
+  archive::Places places;
+  bool is_listed = true;
+  for (const auto& segment : files.segments) {
+    const archive::Segment::Health health = segment->health();
+    if (health.harmed.empty()) continue;
+    for (const DeviceId device : health.harmed) harm.journals.add({device, Seq{device} + 1});
+    ++harm.segments;
+    segment->add_entries_to(places);
+    is_listed = is_listed && !segment->health().bad_list;
+  }
+  if (is_listed) harm.places = std::move(places);
+  return harm;
+}
+
+bool Settlement::is_made_good(const Harm& harm) const {
+  return harm.journals.empty() || (harm.places && lacking(ours_, *harm.places).empty());
+}
+
+void Settlement::note_archive(const Archive& other, const Provenance& reading) {
+  Other& its = others_[reading.name] = {.taken = reading.taken};
+  its.harm = harm_to(*other.snapshot());
+  if (reading.problem.empty()) its.arrears.emplace(other);
+}
+
+void Settlement::note_disk(Rows& disk, const Provenance& reading) {
+  archive::Places gone;
+  try {
+    disk.scan(table_key(Table::index), [&](const Row& row) {
+      const LogId log = archive::log_in(row.key);
+      if (log.stream == Stream::stamps) return;
+      if (const auto state = decode_log_state(row.value); state && !(state->erased | state->lost).empty())
+        gone[log] = state->erased | state->lost;
+    });
+  } catch (const SourceLost& refusal) {
+    if (!is_unserved(refusal)) throw;
+  }
+  if (gone.empty()) return;
+  const std::lock_guard lock(mutex_);
+  erased_[Arrears::line_of_erasure(reading)] = std::move(gone);
+}
+
+std::set<Provenance> Settlement::short_readings() const {
+  std::set<Provenance> lines;
+  if (erased_.empty()) return lines;
+  archive::Places all;
+  for (const auto& [line, places] : erased_) {
+    for (const auto& [log, seqs] : places) all[log] = all[log] | seqs;
+  }
+  archive::Places lacked = lacking(ours_, std::move(all));
+  if (lacked.empty()) return lines;
+  archive::Places retired = retired_places(*ours_.snapshot());
+  const auto is_lacked = [&](const auto& each) {
+    return !((each.second & lacked[each.first]) - retired[each.first]).empty();
+  };
+  for (const auto& [line, places] : erased_) {
+    if (std::ranges::any_of(places, is_lacked)) lines.insert(line);
+  }
+  return lines;
+}
+
+std::vector<Provenance> Settlement::complete(const std::vector<Provenance>& lines) const {
+  const std::set<Provenance> erasures = short_readings();
+  std::vector<Provenance> all;
+  std::vector<Arrears> parts;
+  for (const Provenance& line : lines) {
+    if (const Provenance erasure = Arrears::line_of_erasure(line); erasures.contains(erasure))
+      all.push_back(erasure);
+    if (const auto other = others_.find(line.name);
+        other != others_.end() && line.kind == "archive" && line.taken == other->second.taken) {
+      const auto& [taken, harm, arrears] = other->second;
+      if (!is_made_good(harm))
+        std::ranges::move(Arrears::lines_of_loss(all, {}, harm.journals), std::back_inserter(all));
+      if (arrears) parts.push_back(*arrears);
+    }
+    all.push_back(line);
+  }
+  if (others_.empty() && !unharmed_) return all;
+  std::vector<Provenance> joint = ours_.sources();
+  parts.emplace_back(ours_);
+  if (unharmed_ && std::ranges::count_if(joint, tells_of_mending) == mendings_ && is_made_good(harm_))
+    parts.push_back(*unharmed_);
+  std::set<Provenance> listed(joint.begin(), joint.end());
+  std::ranges::copy_if(all, std::back_inserter(joint),
+                       [&](const auto& each) { return listed.insert(each).second; });
+  std::ranges::move(Arrears::lines_of_joining(joint, parts), std::back_inserter(all));
+  return all;
+}
+
+}  // namespace meshtime::inquiry
