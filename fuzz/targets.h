@@ -31,6 +31,8 @@ void services(ByteView input);
 void joining(ByteView input);
 /// Centre lines and sensors, through to the plan and its weak spots.
 void plans(ByteView input);
+/// An archive's list of sources, through to what it has lost.
+void sources(ByteView input);
 
 struct Target {
   std::string_view name;
@@ -41,6 +43,6 @@ inline constexpr std::array kTargets{
     Target{"messages", messages},   Target{"evidence", evidence}, Target{"records", records},
     Target{"rosters", rosters},     Target{"local", local},       Target{"liar", liar},
     Target{"forger", forger},       Target{"services", services}, Target{"joining", joining},
-    Target{"questions", questions}, Target{"plans", plans}};
+    Target{"questions", questions}, Target{"plans", plans},       Target{"sources", sources}};
 
 }  // namespace meshtime::fuzz

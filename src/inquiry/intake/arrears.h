@@ -9,6 +9,7 @@ namespace meshtime::inquiry {
 class Arrears {
  public:
   explicit Arrears(const Archive& archive);
+  explicit Arrears(const std::vector<Provenance>& sources);
 
   /// No source has yet to be read again.
   [[nodiscard]] bool empty() const;
@@ -40,7 +41,6 @@ class Arrears {
     MeshTime owed;   ///< and how far before that.
   };
 
-  explicit Arrears(const std::vector<Provenance>& sources);
   void take(const Provenance& line);
   void take_unlisted_loss();
   [[nodiscard]] std::vector<Provenance> lines_of_debt(const RangeSet& journals) const;
