@@ -31,6 +31,36 @@ Then it feeds on itself. A neighbour whose turns do not open seems to lack the l
 
 **Wrong guesses.** That the straight road stalls, which is all that the earlier small trunks had. That tables full of vehicles shut fixed neighbours out: that showed only on links which had already lapsed.
 
+## A cure, not yet merged
+
+[The patch](../../../experiments/pending/sequels-for-fixed-devices-first.patch) mends the three failures of the sequel. It moves the seeds of every mine with traffic, so it waits for a whole run of CI. These are the fixed devices' widest half-widths in their group, from 60 s, on the case's seeds, which were tuned on.
+
+| change | seed 3, µs | seed 1 |
+| --- | --- | --- |
+| none | 389 | 242 |
+| vehicles get only what fixed devices leave of the sequel's first frame | 121 | |
+| readers keep the first encore free, if the turn did not open | 145 | |
+| all that has run on into the round is dropped for the sequel | 99 | |
+| those three | 109 | 564 |
+| **the same, but only vehicles' news is dropped (kept)** | 80 | 75 |
+| the three, and a fixed device's introduction goes alone, as a message | | 85 |
+| and is repeated in every fourth beacon | | 551 |
+
+Each is one run. Dropping everything also drops the fixed devices' own lines and introductions. The last two rows were not tried with the kept form.
+
+On seeds 11 to 13, which were not tuned on, no interval was wrong. Bold is worse.
+
+| mine, and its vehicles | widest, µs: before | with it | late stamps: before | with it | issued, %: before | with it |
+| --- | --- | --- | --- | --- | --- | --- |
+| the case's fork, 220 | 126, 256, 189 | 69, 80, 94 | 114, 100, 147 | 109, **124**, 137 | 57, 49, 55 | 70, 65, 66 |
+| the fork at 5% loss, 130 | 52, 54, 45 | 48, 49, 45 | 211, 393, 526 | 15, 340, 315 | 99.6, 98.0, 99.3 | **99.3**, 98.2, **99.2** |
+| on four channels, 70 | 119, 118, 129 | 103, 85, 79 | 213, 264, 503 | 212, **294**, 486 | 72, 55, 74 | **71**, 59, 75 |
+| at 20% loss, 120 | 106, 136, 103 | 79, 74, 68 | 283, 405, 428 | 250, 399, **470** | 83, 56, 81 | 91, 86, 94 |
+| a liar in each neighbourhood, 130 | 84, 1,134, 752 | 51, 223, 134 | 177, 411, 422 | 109, 331, 264 | 97, 55, 76 | 99, 78, 96 |
+| the straight trunk, 230, seed 11 alone | 186 | **192** | 172 | 168 | 99.3 | 99.6 |
+
+**What it leaves.** It is no cure for late stamps: the crowded road still cannot carry them. Under 11% of the case's vehicles' answers are tight. With liars, seed 12 still had two groups at once, for three. With the three changes, a device that moved out of a shared slot was not heard for 8 s, probably because its notice clashed too. The kept form does nothing about that, nor about slow introductions.
+
 ## Test
 
 `air/time_passes_a_crowded_fork.py`, an expected failure. On its seeds, 1 and 3, 19% of the fixed devices' answers are wider than 100 µs in their group, and up to 389. Those were chosen as the worst of ten, of which seven pass 100 µs and three pass 200. With no vehicles the case passes.
