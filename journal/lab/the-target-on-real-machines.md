@@ -127,3 +127,22 @@ Can one idle machine of 32 cores carry the whole scenario at speed 0.5? This ran
 
 With vehicles on a budget and far copies first, does the whole scenario keep its promises as 8,000 processes, with clients throughout, when whole machines lose power, pause and are cut off in the aftershocks? And do the silent devices and the lone copy of an earlier run come back?
 One machine of 32 cores fell behind at speed 0.3, and cannot lose power. Twelve of 8 cores are the fewest that have kept up, at 0.28, so twelve run at 0.26. One more simulates the same seed with no excuse for load, as the yardstick.
+
+**Nothing was wrong or lost, but the machines did not keep up after the accident.** This is seed 30901 at `1d4d1ea7`.
+
+A first run was 13 s behind at 490 s, and we stopped it. One machine had lost 54% of its processor time to its host's other guests. We replaced that one, and ran again at 0.25. Others then lost up to 60%, and as all keep in step, the slowest sets the pace. The mine was 3 s behind from the accident, 4 s at 625 s, and 42 s at the end.
+So the half-widths and waits from 400 s on are the machines', and whether stamps got clear in time was not checked. A next run needs machines that are not shared, or a speed near 0.15.
+
+Between 413 and 470 s, two machines lost power for 15 s, one of them with the mirror. One was paused for 15 s, and one was partitioned for 30.
+
+| | |
+| --- | --- |
+| wrong intervals in 2,153,182 answers; issued stamps that were not read back from the disks | none; none |
+| events lost, doubled or altered on the way to the consumer, of 465,151 | none |
+| half-width before the accident, p99 | 181 µs; the simulator gave 179 |
+| outside clients' stamps that were issued; then found on the stopped disks | 11,903 of 15,722; all of those |
+| of those, fetched again and verified before the run ended | 919, all sound |
+| their wait with no fault: typical; slowest 1% | 0.21 s; 1.6 |
+| views that missed a dead device, or called a sound one silent | none that the witness found; 16 views listed silent devices |
+
+The witness failed the run on service: 3,859 requests got no reply, nearly all while the mine was behind, and the mine-wide p99 in calm was 222 µs. `witness.py collect` also stops at `surface-archive` when gateways are mirrored, as that is then a folder of archives. It had listed the devices' disks by then.
