@@ -145,19 +145,6 @@ So simulate a plan before you buy it, above all in rooms and pillars, where the 
 
 One of 7,759 took 2 s.
 
-## The worst ten minutes, on one seed of 0.8
-
-| | measured | goal |
-| --- | --- | --- |
-| half-width before the accident, µs | 179 | 200 |
-| the accident's stamps that are tight in their group | 83% | 75% |
-| 99% are tight after the heal; and stay so | 51 s; **never** | 60 s |
-| wait for an alarm to reach an archive, s | 4.1 | 10 |
-| stamps issued | **99.6%** | 99.9% |
-| stamps archived with two receipts by the end | **96%** | 99% |
-| stamps clear of a fall in 60 s; vehicles' | **95.6%; 82%** | 98%; 90% |
-| late stamps, of 534,400 | **15,946** | none |
-
 ## A cut of four days
 
 `four-days.toml` seals half of 16 devices for a true 96 hours (0.8, at `1d4d1ea7`, one seed). All 357,461 stamps were issued with three copies and archived, and no interval was wrong. The backlog of 156,000 took **112 minutes**, and [the alarms that had waited, and the time, were late](../../docs/known-issues.md#seen-but-not-yet-tested).
