@@ -146,8 +146,8 @@ class Commands(FolderTest):
         merge = "roster", "merge", "--alive=gas-0", "--trust-other-key", "--mine"
         rosters = [shutil.copy(folder / "roster", folder / "before") for folder in (near, far)]
         self.assertIn("--spare", text(*merge, near, rosters[1], code=2))
-        self.assertNotIn("0.7", text(*merge, near, rosters[1], "--spare", old, "--spare", new))
-        self.assertIn("0.7", text(*merge, far, rosters[0]))
+        self.assertNotIn("run 0.7", text(*merge, near, rosters[1], "--spare", old, "--spare", new))
+        self.assertIn("run 0.7", text(*merge, far, rosters[0]))
         for folder in (near, far):
             self.assertIn("not this roster's spare", text("roster", "spare", "--mine", folder, "--spare", old,
                                                           "--out", folder / "next.key", code=2))
