@@ -31,4 +31,7 @@ def case(folder: Path) -> None:
         seconds = client.stamp_all([events[number] for number in retried], timeout_s=60)
         again = [number for number, stamp in zip(retried, seconds)
                  if isinstance(stamp, meshtime.Stamp) and stamp.id != firsts[number].id]
+        unmarked = [number for number, stamp in zip(retried, seconds)
+                    if isinstance(stamp, meshtime.Stamp) and number in again and not stamp.may_be_retry]
+        require(not unmarked, f"second stamps are not marked as possible retries: readings {unmarked}")
         require(not again, f"{len(again)} of {len(retried)} retries got a second stamp: readings {again}")
