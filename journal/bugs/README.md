@@ -574,9 +574,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## Wide or missing time
 
 - [A backlog starves the time](service/backlog-starves-the-time.md)
+- [A gateway that is restarted at once serves no mirror for five seconds](service/restarted-gateway-finds-its-port-taken.md)
 - [A room on a thin tunnel splits the mine](service/room-on-a-thin-tunnel-splits-the-mine.md)
 - [A silent issuer's many starts cost their square](service/many-starts-cost-their-square.md)
 - [A small mine had no time for three minutes after a new era](service/new-era-gives-no-time.md)
+- [A stalled archive was timed from before the gateway could see it](service/stall-was-timed-before-it-began.md)
 - [A thin datum doubles every vote](service/thin-datum-doubles-every-vote.md)
 - [Alarms waited for others' reading](service/alarms-waited-at-the-archive.md)
 - [No stamp was ever called clear (O983, open)](service/never-called-clear.md)
