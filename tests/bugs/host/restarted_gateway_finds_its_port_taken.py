@@ -1,6 +1,6 @@
 """A gateway is killed, and started again before the outlet of its last run has ended and let go of the port.
 
-Right: whoever has been answered by the daemon is served by its outlet too. The case itself stands in for the old outlet.
+Right: whoever has been answered by the daemon is served by its outlet too. The case stands in for the old outlet.
 """
 
 import socket
