@@ -686,6 +686,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
+- [A young measure of the chip's rate leaves a margin after a long blackout](time/young-measure-of-a-chip-leaves-a-margin.md)
 - [An empty disk goes back within an era](time/empty-disk-goes-back-within-an-era.md)
 - [An old era lingers beside anchored neighbours](time/old-era-lingers-beside-an-anchor.md)
 - [An unrated chip shows no pause between two starts](time/unrated-chip-misses-a-pause-between-starts.md)

@@ -31,7 +31,7 @@ Otherwise it writes first. It also writes whenever the chip leaves the course. T
 
 ## Why no interval can miss
 
-The measured gain ρ is never assumed to last. A wrong one only makes the check fail, or the next group's time further off.
+The measured gain ρ is never assumed to last, and [a young one is capped](../bugs/time/young-measure-of-a-chip-leaves-a-margin.md). A wrong one only makes the check fail, or the next group's time further off.
 
 Let e be the last tick that the voter saw before its last check, and b the tick that the new start sees. Let V be the chip from e to b, and the new counter from then on.
 

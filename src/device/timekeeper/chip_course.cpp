@@ -69,7 +69,9 @@ void ChipRate::note(Interval<CalendarTime> zero, Counter now) {
 
 std::int64_t ChipRate::ppb() const {
   if (!last_ || span_ < kSegment || std::abs(gained_) <= last_->width()) return 0;
-  return std::clamp(scale_down(gained_, kSecond, span_), -most_ppb_, most_ppb_);
+  // In half a minute, one step or late tick looks like hundreds of ppm, which a blackout would multiply.
+  const std::int64_t believed_ppb = std::min(most_ppb_, span_ / kSecond * kPpm);
+  return std::clamp(scale_down(gained_, kSecond, span_), -believed_ppb, believed_ppb);
 }
 
 }  // namespace meshtime

@@ -124,6 +124,25 @@ void vote_on(Host& host, Nanos fails, Nanos ends) {
   host.save(true, true);
 }
 
+std::int64_t measured_ppb(Nanos span, std::int64_t ppb, Nanos step_at) {
+  ChipRate rate(linux_rules().ratings);
+  for (Nanos now = 0; now <= span; now += 3 * kSecond) {
+    const CalendarTime zero{scale_down(now, ppb, kSecond) + (now >= step_at ? kTrimStep : 0)};
+    rate.note({zero, zero + kMillisecond}, Counter{now});
+  }
+  return rate.ppb();
+}
+
+TEST(ChipRate, OneStepIsNeverTakenForALargeRate) {
+  for (Nanos span = 6 * kSecond; span < 900 * kSecond; span += 3 * kSecond)
+    EXPECT_LE(std::abs(measured_ppb(span, 0, 3 * kSecond)), 90 * kPpm) << span;
+}
+
+TEST(ChipRate, AUsualCrystalIsKnownInAMinuteAndAnyInSeven) {
+  EXPECT_LE(std::abs(measured_ppb(60 * kSecond, -40 * kPpm, kMaxCounter) + 40 * kPpm), kPpm);
+  EXPECT_LE(std::abs(measured_ppb(420 * kSecond, 400 * kPpm, kMaxCounter) - 400 * kPpm), kPpm);
+}
+
 TEST(ChipCourse, NoChipDiskOrBootMakesAVoterForgetAPledge) {
   int checked = 0;
   for (std::uint64_t seed = 0; seed < 20'000; ++seed) {
