@@ -398,7 +398,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [L2300: A vehicle with a new disk stamped retries twice, beside their holders](records/l2300-a-vehicles-retry-beside-its-holders.md)
-- [L3400: some retries are stamped again beside their holders](records/l3400-some-retries-are-stamped-again.md)
+- [L3400: some retries were stamped again beside their holders](records/l3400-some-retries-are-stamped-again.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
 - [Many gets at once stalled a daemon](records/parallel-gets-stalled-a-daemon.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)

@@ -422,6 +422,58 @@ TEST(RetryKey, WaitsForHoldersThatAnEmptyDiskIsSlowToMeet) {
   }
 }
 
+/// On many channels, device 0 has left its first stamp with 3 and 4, and perhaps its second with 1 and 2. It
+/// starts on an empty disk, and meets at most those two.
+struct SlowMeeting : LogMesh {
+  explicit SlowMeeting(bool leaves_a_gap, DeviceId met = 2)
+      : LogMesh(9, 1, {}, 4, {}, {.ratings = {.channels = 16}}) {
+    is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b <= 2; };
+    run(60 * kSecond);
+    first = stamp_batch(0, 0, 1)[0];
+    is_parted = [](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > 2; };
+    run(60 * kSecond);
+    if (leaves_a_gap) stamp_batch(0, 1, 1);
+    is_parted = [met](DeviceId a, DeviceId b) { return std::min(a, b) == 0 && a + b > met; };
+    wipe(0);
+  }
+
+  StampResult first;
+};
+
+TEST(RetryKey, WaitsForHoldersThatAreMetLongAfterTheOtherNeighbours) {
+  for (const DeviceId met : {0U, 2U}) {
+    SlowMeeting mesh(false, met);
+    const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
+    mesh.run(50 * kSecond);
+    mesh.is_parted = {};
+    EXPECT_EQ(mesh.await(retry).id, mesh.first.id) << met;
+  }
+}
+
+TEST(RetryKey, IsInDoubtForThreeMinutesIfAGapOrBeaconsShowThatAHolderIsUnmet) {
+  for (const auto& [leaves_a_gap, is_met] : {std::pair(true, true), {false, true}, {true, false}}) {
+    SlowMeeting mesh(leaves_a_gap);
+    mesh.nodes[0].air.one_is_unmet = !leaves_a_gap;
+    const std::uint64_t retry = mesh.stamp(0, LogMesh::nth_key(0));
+    mesh.run(120 * kSecond);
+    expect_in_doubt(mesh.results[retry]);
+    expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+    EXPECT_EQ(ask(mesh, {.retry_key = LogMesh::nth_key(2), .urgent = true, .at_call = true}).copies, 3);
+    if (is_met) mesh.is_parted = {};
+    mesh.run(40 * kSecond);
+    const StampResult last = mesh.stamp_batch(0, 0, 1)[0];
+    EXPECT_EQ(last.error, "");
+    EXPECT_EQ(last.id == mesh.first.id, is_met);
+  }
+}
+
+TEST(RetryKey, ANewOneIsSignedAfterAMinuteIfNothingShowsThatAHolderIsUnmet) {
+  SlowMeeting mesh(false);
+  const std::uint64_t ticket = mesh.stamp(0, LogMesh::nth_key(2));
+  mesh.run(kClearWithin);
+  EXPECT_EQ(mesh.results[ticket].copies, 3);
+}
+
 TEST(RetryKey, IsNotSignedAgainOnADiskTooFullToTakeTheFirstTryBack) {
   LogMesh mesh(4);
   mesh.stamp_batch(0, 1, 1);

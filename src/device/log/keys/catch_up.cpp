@@ -10,6 +10,8 @@ constexpr std::size_t kSoughtAtOnce = 6;
 constexpr Nanos kSoughtForRounds = 20;
 /// The first few come back while the neighbours are being met, and say nothing of the pace.
 constexpr std::size_t kEntriesOfAPace = 16;
+/// A sleeper has searched the channels again by then.
+constexpr Nanos kLongestForAHolder = 180 * kSecond;
 
 }  // namespace
 
@@ -66,8 +68,8 @@ void CatchUp::run() {
   for (const auto& [device, when] : met_) missing.insert(device);
   std::erase_if(missing, [this](DeviceId device) { return !is_unasked(device); });
   const bool searched = !has_lost_some() || (surroundings_.knows_places() && to_seek().empty());
-  roll_called_ = !answered_.empty() && missing.size() < kWantedReceipts && searched &&
-                 !restorer_.lacks_stamps() && !awaits_a_list();
+  roll_called_ = !answered_.empty() && missing.size() < kWantedReceipts && searched && !is_meeting() &&
+                 !misses_a_holder() && !restorer_.lacks_stamps() && !awaits_a_list();
   if (!roll_called_) return;
   answered_.clear();
   met_.clear();
@@ -88,12 +90,36 @@ bool CatchUp::awaits_a_list() const {
   return (has_lost_some() || (has_forgotten() && answered_.empty())) && may_yet_answer(kLongestForALog);
 }
 
-// A vehicle is slower to meet its neighbours, which do not look for it.
+bool CatchUp::may_have_more_neighbours() const {
+  return answered_.empty() || std::ranges::any_of(context_.peers(), [this](const RadioPeer& peer) {
+           const std::span<const DeviceId> heard = surroundings_.heard_by(peer.device);
+           return !peer.vehicle && (heard.empty() || std::ranges::any_of(heard, [this](DeviceId one) {
+                                      return is_unasked(one);
+                                    }));
+         });
+}
+
+bool CatchUp::has_searched_for(Nanos span) const {
+  return context_.roster().rules().ratings.channels == 1 || surroundings_.listened() >= span;
+}
+
+// On many channels most neighbours are met in 15 s, but a few take a minute. Nobody looks for a vehicle.
 bool CatchUp::is_meeting() const {
   if (!has_forgotten() || roll_called_) return false;
   if (!surroundings_.knows_all()) return true;
-  return context_.is_vehicle(context_.self()) && context_.roster().rules().ratings.channels > 1 &&
-         surroundings_.listened() < kLongestForALog;
+  return !has_searched_for(kLongestForALog) && (context_.moves() || may_have_more_neighbours());
+}
+
+bool CatchUp::misses_a_holder() const {
+  if (!has_forgotten() || roll_called_ || context_.moves() || has_searched_for(kLongestForAHolder))
+    return false;
+  const auto has_a_gap = [](const auto& log) {
+    const LogState& state = log.second;
+    return log.first.stream == Stream::stamps &&
+           !(RangeSet(0, state.end) - state.stored - state.erased - state.lost).empty();
+  };
+  return context_.air.hears_one_unmet() ||
+         (may_have_more_neighbours() && std::ranges::any_of(store_.own_logs(), has_a_gap));
 }
 
 bool CatchUp::may_end_by(Uptime then) const {
@@ -102,8 +128,9 @@ bool CatchUp::may_end_by(Uptime then) const {
 }
 
 bool CatchUp::is_under_way() const {
-  return !context_.neighbours_asked || is_meeting() || restorer_.is_fetching_stamps() || is_held_up() ||
-         may_yet_answer(kLongestWait) || (context_.now < searching_until_ && !to_seek().empty());
+  return !context_.neighbours_asked || is_meeting() || misses_a_holder() || restorer_.is_fetching_stamps() ||
+         is_held_up() || may_yet_answer(kLongestWait) ||
+         (context_.now < searching_until_ && !to_seek().empty());
 }
 
 }  // namespace meshtime

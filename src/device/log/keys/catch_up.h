@@ -28,6 +28,9 @@ class CatchUp {
   /// A neighbour in reach has entries that are not coming back, or has not told a disk that has lost some
   /// what it holds.
   [[nodiscard]] bool is_held_up() const { return restorer_.is_held_up() || awaits_a_list(); }
+  /// A disk that has forgotten its holders has signs of one that it has yet to meet: beacons, or a gap in a
+  /// log.
+  [[nodiscard]] bool misses_a_holder() const;
   /// At most one known neighbour has not answered, and all that the others listed is back. Each stamp has two
   /// holders, so only one that was left with strangers can be missing.
   [[nodiscard]] bool is_complete() const { return roll_called_ && !restorer_.lacks_stamps(); }
@@ -51,6 +54,10 @@ class CatchUp {
  private:
   [[nodiscard]] bool is_unasked(DeviceId device) const;
   [[nodiscard]] bool awaits_a_list() const;
+  /// Nobody has answered, or a neighbour may hear somebody who has not.
+  [[nodiscard]] bool may_have_more_neighbours() const;
+  /// One channel needs no search.
+  [[nodiscard]] bool has_searched_for(Nanos span) const;
   /// A disk that has forgotten its holders has not listened for long enough to have heard them all.
   [[nodiscard]] bool is_meeting() const;
   /// Whether a fixed neighbour that was met within that span has not answered.

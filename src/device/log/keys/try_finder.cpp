@@ -101,7 +101,8 @@ std::string_view TryFinder::obstacle() const {
 // A request that was captured in this start was not made in an earlier one.
 bool TryFinder::may_yet_find(const StampRequest& request) const {
   const bool is_new = request.boot == context_.boot() && !request.at_call && !request.recalled;
-  return !is_new && context_.now < Uptime{kRetriesWithin} && restorer_.has_some_in_reach();
+  return !is_new && context_.now < Uptime{kRetriesWithin} &&
+         (restorer_.has_some_in_reach() || catch_up_.misses_a_holder());
 }
 
 void TryFinder::find(const StampRequest& request, Found found) {

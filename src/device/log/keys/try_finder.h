@@ -45,7 +45,7 @@ class TryFinder {
   /// Why entries that are in reach cannot be fetched back; empty if there are none, or they can.
   [[nodiscard]] std::string_view obstacle() const;
 
-  /// Whether a try of this request may be among the entries that holders in reach are returning.
+  /// Whether a try of this request may be among the entries that holders in reach have yet to return.
   [[nodiscard]] bool may_yet_find(const StampRequest& request) const;
 
   void run();
