@@ -543,7 +543,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Retired devices counted towards a fall's length](records/retired-devices-count-for-distance.md)
 - [Retiring a buried device stranded its stamps](records/retired-issuers-stamps-stay-exposed.md)
 - [Rot in a backup or on a shelf went unseen, or cost the whole file](records/rot-in-a-backup-or-on-a-shelf.md)
-- [S3204: a deaf neighbour stops a vehicle's stamps](records/s3204-a-deaf-neighbour-stops-a-vehicle.md)
+- [S3204: a deaf neighbour stopped a vehicle's stamps](records/s3204-a-deaf-neighbour-stops-a-vehicle.md)
 - [Signing the survey made a near copy clear](records/survey-makes-a-near-copy-clear.md)
 - [Stamps that both archives had were reported as exposed for minutes](records/second-archive-is-asked-late.md)
 - [Stamps that only holders had stayed out of the archive](records/holders-never-refill-the-archive.md)

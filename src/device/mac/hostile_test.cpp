@@ -162,6 +162,21 @@ TEST(HostileAir, ADeviceIsUnmetWhileItIsHeardAndEchoesNothing) {
   EXPECT_FALSE(air.nodes[1].mac.hears_one_unmet());
 }
 
+TEST(HostileAir, ADeviceThatEchoesNobodyIsSoonNotAwaited) {
+  TestAir air(2, kNetwork, false);
+  air.is_cut = [](DeviceId from, DeviceId /*to*/) { return from == 0; };
+  air.is_authentic = [](DeviceId /*from*/, DeviceId /*to*/) { return false; };
+  air.run(12 * kSecond);
+  air.echoes_nobody = 1;
+  air.run(2 * kSecond);
+  EXPECT_TRUE(air.nodes[0].mac.hears_one_unmet());
+  air.run(10 * kSecond);
+  EXPECT_FALSE(air.nodes[0].mac.hears_one_unmet());
+  air.echoes_nobody.reset();
+  air.run(2 * kSecond);
+  EXPECT_TRUE(air.nodes[0].mac.hears_one_unmet());
+}
+
 TEST(HostileAir, ANeighbourThatIsHeardAgainIsAPeerUntilItsEchoIsOverdue) {
   TestAir air(2, kNetwork, false);
   air.is_cut = [](DeviceId /*from*/, DeviceId /*to*/) { return true; };

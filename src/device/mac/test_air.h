@@ -84,7 +84,8 @@ class TestAir {
   std::function<void(DeviceId from, OutgoingFrame&)> edit;
   std::function<bool(DeviceId from, DeviceId to)> is_cut;
   std::function<bool(DeviceId from, DeviceId to)> is_authentic;  ///< Of a beacon. All are, by default.
-  std::function<bool(DeviceId device)> is_vehicle;               ///< As the others take it.
+  std::optional<DeviceId> echoes_nobody;
+  std::function<bool(DeviceId device)> is_vehicle;  ///< As the others take it.
 
  private:
   void advance(Counter to) {
@@ -170,7 +171,8 @@ class TestAir {
                            .timing = {.slot = body[1], .phase = body[2] * pace.slot},
                            .authentic = !is_authentic || is_authentic(body[0], to),
                            .vehicle = is_vehicle && is_vehicle(body[0]),
-                           .gateway = body[0] < nodes.size() && nodes[body[0]].gateway});
+                           .gateway = body[0] < nodes.size() && nodes[body[0]].gateway,
+                           .echoes_nobody = echoes_nobody == body[0]});
       }
     } else if (message) {
       node.received.push_back(
