@@ -74,6 +74,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Sharing the air by estimated rivals](air/sharing-the-air.md) | A back-off by estimated rivals beat fixed turns, but left one channel worse than before. | Replaced by [counted rivals](air/counted-rivals.md). |
 | [Spreading a group among sleepers](air/spreading-a-group.md) | Seven cures took an heir's crossing of 40 sleeping hops from 45 s to 13.5, and holdover from 29% to none. | Partly replaced by [one owner of the air](air/one-owner-of-the-air.md) and [turning the sweep](time/turning-the-sweep.md). |
 | [Staying near the limit on a slow, lossy radio](air/slow-radios.md) | Beacons that enclose a neighbour's took a slow, lossy radio from 12 to 19 times its limit to about 4. | Stands. |
+| [The rules for crowded air, with their numbers](air/rules-for-crowded-air.md) | Each cap, ration and budget that 0.8 applies in traffic and when things are late, in one place. | Stands. |
 | [The time on a busy road](air/the-time-on-a-busy-road.md) | Three small changes give the fixed devices of a crowded road their time back after the datum is lost. They act only where a device serves over eight vehicles. | Stands. |
 | [Traffic that feeds on its own lateness](air/traffic-that-feeds-on-lateness.md) | Three rules send more when something is late, and changing one at a time cured none. | Replaced by [the budgets](air/budgets-for-late-traffic.md). |
 | [Trains, and queued answers](air/trains.md) | Up to twelve pieces share one answer, which raised a tunnel from 7.6 witnessed stamps a second to 9.1. | Stands. |

@@ -155,4 +155,27 @@ Five real daemons with emulated calendar chips are tight 219 to 226 s after a bl
 
 ## Late stamps
 
-On 0.7, `district-accident.toml` and `buried-gateway.toml` had none.
+On 0.7, `district-accident.toml` and `buried-gateway.toml` had none, and `early-rockburst.toml` had **28**. A stamp in a burst waited **4.8 s** in `early-rockburst`, **5.3** in `rockburst-district` and **17** in `aftershocks`, against a goal of 3. The last issued **99.7%**, against 99.9. [Each run of 0.7](figures-of-0.7.md) is at `44134608`.
+
+## Capacity
+
+These are for sleeping radios, and simulated.
+
+| what | about | goal |
+| --- | --- | --- |
+| stamps a second that a gateway takes, on 16, 4 and 1 channels (0.7) | 49, **18** and 9.8 | 45, 20 and 8 |
+| the same at a crowded junction on few channels (0.5) | 2 | |
+| stamps issued where devices hear twenty others, on four to six channels (0.5) | 1 a second for each 15 to 25 devices | |
+| devices that one gateway can clear for a blast (0.5) | 400; 200 in one tunnel; 80 on one channel | |
+
+## Writes to flash
+
+On ext4, less its own journal, an idle daemon writes 84 to 114 MB a day (`bench/flash.py 240 1 1`, on 0.4 or earlier). Stamps 2 s apart cost their issuer 53 KB each, and each device that keeps them up to 49 KB.
+
+## The sweep
+
+On [0.6](figures-of-0.7.md#the-sweep-on-06), **37 of 1,520 seeds failed, and 31 of those broke a promise**, nearly all by late stamps. None gave a wrong interval or lost a record.
+
+## The bridge, and miniSEED
+
+At the bridge's pace, a quiet mine's backlog of 4,000 readings took 150 s. An hour from a crystal that was 37 ppm fast, read by ObsPy at the nominal rate, ended 133 ms out.
