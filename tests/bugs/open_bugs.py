@@ -21,6 +21,10 @@ HEADINGS = {"R": "Stamps that can be lost", "T": "Wrong times", "V": "Wrong verd
             "HC": "What a stranger or a liar can do", "LO": "Misleading answers", "S": "Wide or missing time"}
 IMPOSSIBLE = "What no design can tell"
 UNTESTED = "Seen but not yet tested"
+# What holds of every bug under a heading, so that no entry repeats it.
+PREFACES = {HEADINGS["R"]: "A stamp is *late* if one fall could still destroy it after the promised minute. "
+                           "The mine then reports it as exposed, unless it is misled as below.\n\n",
+            HEADINGS["S"]: "None of these makes an interval wrong.\n\n"}
 KINDS = "".join(HEADINGS)
 
 
@@ -71,7 +75,8 @@ def sections() -> dict[str, str]:
 
 
 def main() -> str | None:
-    page = OPENING + "".join(f"\n## {heading}\n\n{lines}" for heading, lines in sections().items())
+    page = OPENING + "".join(f"\n## {heading}\n\n{PREFACES.get(heading, '')}{lines}"
+                             for heading, lines in sections().items())
     if "--check" not in sys.argv:
         (ROOT / PAGE).write_text(page, encoding="utf-8")
     elif (ROOT / PAGE).read_text(encoding="utf-8") != page:
