@@ -2,7 +2,7 @@
 
 Every command now makes one check before it gives a roster to a device, of every era on the way. The next era sets a refused one aside.
 
-**How it showed.** A clock that was a day fast signed an era away from the mine, and `install` refused it. In three ways the whole mine still went 86,370 s ahead, for good. Testers that had not written the code (models) found the first two, and the third was known as U17.
+**How it showed.** A clock that was a day fast signed an era away from the mine, and `install` refused it. In three ways the whole mine still went 86,370 s ahead, for good. Testers that had not written the code (models) found the first two, and the third was already known.
 
 1. `admit`, or a `new-era` that said "nothing is signed", installed it. So would `reseat` and `merge`.
 2. The operator signed another era, as told, and installed that. Updates spread one at a time, so with a slow radio or a device that died, a quorum began the first.
@@ -20,7 +20,7 @@ That alone would leave the refused era in the folder for ever:
 | Drop the era, and sign the later changes again | Away from the mine nobody knows that no device has it. If one has, the mine forks. Not built |
 | Part just before it, sign the changes again, and merge the rest as a branch | Chosen. No device passes through a branch, one that has it takes the merge, and 0.7 reads all of it |
 
-For U17, the first plan was to want `--era-ahead` whenever the device has no time. That refuses a device which was restarted a moment ago, though its disk proves the era harmless.
+For the third, the first plan was to want `--era-ahead` whenever the device has no time. That refuses a device which was restarted a moment ago, though its disk proves the era harmless.
 
 **Cost.** An era that was signed away from the mine needs `--era-ahead` on a device that has been without a time for about a minute, as after a blackout. The changes after a refused era are in the file twice.
 

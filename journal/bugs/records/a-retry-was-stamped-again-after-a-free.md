@@ -14,7 +14,7 @@ Holders listed only what they still held, and forgot a log once it was empty. So
 
 A holder keeps the index row of each issuer's latest log, and says where that ended. An issuer whose disk has less marks possible retries for an hour. It saves the ends that it has heeded, or a former holder would cause that after every start.
 
-That also narrows U32, a disk that is put back to before a try: it is now unmarked only if no neighbour has ever held that try or a later entry. Marking the first hour of every start would close the rest, but take UTC from every keyed stamp after each sound restart.
+That also narrows the case of a disk that is put back to before a try: it is now unmarked only if no neighbour has ever held that try or a later entry. Marking the first hour of every start would close the rest, but take UTC from every keyed stamp after each sound restart.
 
 Another tester then found a second way. A stamp was freed, and the gateway that had it lost its archive or its role. The device still had the key, and rightly stamped again rather than call the first archived, but with no mark. Such a key now marks it, as does one from 0.4.
 

@@ -20,6 +20,6 @@ We had thought that holders must find entries by key, which needs a new request.
 
 **Cost.** While a log returns, a keyed event with no capture of this start is not logged, even a new one. That lasts at most an hour. A liar that claims lost entries, and supplies none, can cause ten minutes of it. An alarm is signed regardless, and marked.
 
-**U31**, a second stamp beside both holders after a doubt on a full disk and a restart, was seen once and never replayed. Scripted with holders whose answers do not get through, it has this same cause. With the disk still full, it was already refused. Its other half, after `collect --free` and an empty disk, is by design if all copies were erased: those stamps are marked.
+**A second stamp beside both holders**, after a doubt on a full disk and a restart, was seen once and never replayed. Scripted with holders whose answers do not get through, it has this same cause. With the disk still full, it was already refused. Its other half, after `collect --free` and an empty disk, is by design if all copies were erased: those stamps are marked.
 
 **Test.** `RetryKey.IsFoundThoughABacklogLeavesNoSpareAir`, `IsFoundInALogThatTakesMinutesToComeBack` and `IsNotSignedAgainWhileItsHoldersAreTooBusyToReturnIt`.

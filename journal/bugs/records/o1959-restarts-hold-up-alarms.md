@@ -1,10 +1,10 @@
 # O1959: Restarts just after a heal hold up alarms
 
-Seen by testers that had not written the code (models) in recorded storms, as U59 to U61. It is traced, and open.
+Seen by testers that had not written the code (models) in recorded storms. It is traced, and open.
 
 ## The recorded storms
 
-After [the change to alarms' turns](../../records/turns-of-alarms.md), five storms were recorded on sleeping radios, with one seed that had shown U60 and four new ones. Three had no alarm over 30 s.
+After [the change to alarms' turns](../../records/turns-of-alarms.md), five storms were recorded on sleeping radios, with one seed that had shown late alarms and four new ones. Three had no alarm over 30 s.
 
 In the other two, 16 alarms of two devices took 35 to 56 s. Those that were looked into came late in a burst or soon after a restart, so by count they were past the ration. They arrived with the same device's ordinary stamps, while the earlier alarms of those bursts had gone ahead. The record does not say which alarms were within the ration, so that is inferred.
 

@@ -6,7 +6,7 @@ Found by a tester that had not written the code (a model).
 
 **Cause.** Any text with the opening of the caution on last stamps might lie beside any root, as seals of 0.6 lack that finding and look just like those of 0.7. A row shows one finding of each kind.
 
-**Fix.** It must have the exact words, and name no entry that has a sealed finding of its kind. That still let a maker add or drop the true words on any other stamp (U38). So manifests are now of version 4, which says that the writer looked for last stamps, and nothing may lie beside one. Under an earlier root both verifiers say that this is unchecked.
+**Fix.** It must have the exact words, and name no entry that has a sealed finding of its kind. That still let a maker add or drop the true words on any other stamp. So manifests are now of version 4, which says that the writer looked for last stamps, and nothing may lie beside one. Under an earlier root both verifiers say that this is unchecked.
 
 **What was not done.** Showing both findings would have changed the rows of sound bundles of 0.7.
 

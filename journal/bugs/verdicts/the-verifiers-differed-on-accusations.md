@@ -5,7 +5,7 @@ Found by a tester that had not written the code (a model), in three ways.
 | the second verifier | because |
 | --- | --- |
 | passed an accused device's false stamps, which had only group time | it matched flags on mesh time alone |
-| refused a sound bundle, with a flag just after a new era | it ignored eras. This is the likely cause of the two bundles from storms that once failed (U35), which were not kept |
+| refused a sound bundle, with a flag just after a new era | it ignored eras. This is the likely cause of the two bundles from storms that once failed, which were not kept |
 | doubted sound stamps that a convicted holder contradicted | it never set a receipt aside |
 
 **Cause.** It had a short rule of its own, which was meant to doubt only what the first surely would.
