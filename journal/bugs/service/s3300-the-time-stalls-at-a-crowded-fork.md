@@ -1,6 +1,6 @@
 # S3300: The time stalls at a crowded fork
 
-Seen in `rockburst.toml` on seed 30901, and traced by a developer (a model) on small simulated mines.
+Fixed. Seen in `rockburst.toml` on seed 30901, and traced by a developer (a model) on small simulated mines.
 
 ## How it showed
 
@@ -31,9 +31,11 @@ Then it feeds on itself. A neighbour whose turns do not open seems to lack the l
 
 **Wrong guesses.** That the straight road stalls, which is all that the earlier small trunks had. That tables full of vehicles shut fixed neighbours out: that showed only on links which had already lapsed.
 
-## A cure, not yet merged
+## Fix
 
-[The patch](../../../experiments/pending/sequels-for-fixed-devices-first.patch) mends the three failures of the sequel. It moves the seeds of every mine with traffic, so it waits for a whole run of CI. These are the fixed devices' widest half-widths in their group, from 60 s, on the case's seeds, which were tuned on.
+In traffic, a sequel that serves a fixed device is kept to one frame, takes the place of vehicles' news that has run on into its round, and is kept clear for by its readers. No format changes. It changes what is sent wherever a device serves over four vehicles.
+
+These are the fixed devices' widest half-widths in their group, from 60 s, on the case's seeds, which were tuned on.
 
 | change | seed 3, µs | seed 1 |
 | --- | --- | --- |
@@ -63,4 +65,6 @@ On seeds 11 to 13, which were not tuned on, no interval was wrong. Bold is worse
 
 ## Test
 
-`air/time_passes_a_crowded_fork.py`, an expected failure. On its seeds, 1 and 3, 19% of the fixed devices' answers are wider than 100 µs in their group, and up to 389. Those were chosen as the worst of ten, of which seven pass 100 µs and three pass 200. With no vehicles the case passes.
+`air/time_passes_a_crowded_fork.py`. Before the fix, 19% of the fixed devices' answers on its seeds, 1 and 3, were wider than 100 µs in their group, and up to 389. Now none is. Those seeds were chosen as the worst of ten, of which seven passed 100 µs and three passed 200. They still have 181 late stamps of 2,224, which are R220's, and the case may have 200.
+
+`Encores.OnlyVehiclesNewsGivesUpTheNextRound`, `AmongVehicles.NoMessageRunsAcrossTheSequel*` and `Beacon.InTrafficVehiclesGetOnly*` have one change each.

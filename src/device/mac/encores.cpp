@@ -19,6 +19,10 @@ void Encores::begin_round(Uptime turn) {
   sent_.reset();
 }
 
+void Encores::drop_vehicles_news() {
+  std::erase_if(waiting_, [](const Encore& each) { return each.for_vehicles; });
+}
+
 std::int64_t Encores::parts_of(ByteView beacon) const {
   return divide_up(std::ssize(beacon), context_.ratings.max_frame_bytes -
                                            std::ssize(encode(EncoreFrame{.from = context_.device})));
@@ -32,7 +36,7 @@ void Encores::reword(ByteView beacon) {
   add(beacon, turn_, false);
 }
 
-bool Encores::add(ByteView beacon, Uptime ready, bool with_spare) {
+bool Encores::add(ByteView beacon, Uptime ready, bool with_spare, bool for_vehicles) {
   if (context_.pace.encore_gap == 0) return false;
   const std::int64_t first =
       std::max(taken_ + 1, std::min(divide_up(ready - turn_, context_.pace.encore_gap), Pace::kEncores + 1));
@@ -45,7 +49,7 @@ bool Encores::add(ByteView beacon, Uptime ready, bool with_spare) {
       static_cast<std::uint8_t>(size * static_cast<std::size_t>(parts) - beacon.size())};
   const auto queue = [&](std::uint8_t part, ByteView bytes) {
     taken_ = first + part;
-    waiting_.push_back({encode(EncoreFrame{context_.device, name, part, bytes}), taken_});
+    waiting_.push_back({encode(EncoreFrame{context_.device, name, part, bytes}), taken_, for_vehicles});
   };
   Bytes padded(beacon.size() + name.padding);
   std::ranges::copy(beacon, padded.begin());

@@ -24,7 +24,9 @@ class Encores {
   void begin_round(Uptime turn);
   /// Takes a beacon that is written by `ready`. It may run on into the next round, where it leaves one
   /// encore for the sequel. False if it does not fit.
-  bool add(ByteView beacon, Uptime ready, bool with_spare);
+  bool add(ByteView beacon, Uptime ready, bool with_spare, bool for_vehicles = false);
+  /// Gives up what is left of beacons that are only for vehicles.
+  void drop_vehicles_news();
   /// Replaces the bytes of the last one taken, which had no spare, with as many others.
   void reword(ByteView beacon);
   /// The frame to hand to the radio now, if any.
@@ -40,6 +42,7 @@ class Encores {
   struct Encore {
     Bytes frame;
     std::int64_t number = 0;  ///< From 1. The next round's count on.
+    bool for_vehicles = false;
     std::int64_t attempt = 0;
   };
 

@@ -38,6 +38,17 @@ TEST(Encores, HoweverMuchIsOfferedARoundHasThreeFramesAndWhatIsTakenArrivesWhole
   EXPECT_GT(arrived, 150);
 }
 
+TEST(Encores, OnlyVehiclesNewsGivesUpTheNextRound) {
+  const MacContext context(5, 0, TestAir::kChannels);
+  for (const bool for_vehicles : {false, true}) {
+    Encores encores(context);
+    ASSERT_TRUE(encores.add(Bytes(300), {3 * context.pace.encore_gap}, false, for_vehicles));
+    encores.drop_vehicles_news();
+    encores.begin_round({context.pace.period});
+    EXPECT_EQ(encores.in_use().size(), for_vehicles ? 0U : 2U);
+  }
+}
+
 TEST(Encores, TheSpareMakesUpForAnyOnePartAndNothingArrivesTwice) {
   const MacContext context(5, 0, TestAir::kChannels);
   const Pace& pace = context.pace;

@@ -83,6 +83,18 @@ TEST_F(AmongVehicles, OneThatIsThinnedIsAwaitedOnlyInItsMainRoundsAndThroughFive
   EXPECT_EQ(count_awaited(6, 6).second, 0);
 }
 
+TEST_F(AmongVehicles, NoMessageRunsAcrossTheSequelOfAFixedNeighboursTurnThatHasNotOpened) {
+  meet_vehicles(12, true);
+  Station& fixed = meet(100, 60, false);
+  fixed.turn = now + pace.period + 60 * pace.slot;
+  next_round();
+  const Uptime sequel = fixed.turn + pace.encore_gap + pace.notice;
+  EXPECT_EQ(schedule.next_free(sequel, pace.slot, false), sequel);
+  fixed.awaits_sequel = true;
+  schedule.draw_up(table, sleep, now);
+  EXPECT_GT(schedule.next_free(sequel, pace.slot, false), sequel);
+}
+
 TEST_F(AmongVehicles, MissedOnesAreNotSearchedForInTraffic) {
   meet_vehicles(12, false);
   next_round();

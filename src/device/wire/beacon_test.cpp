@@ -190,6 +190,26 @@ TEST(Beacon, ASequelOpensOnlyItsOwnTurnForThoseThatItLeftOut) {
   }
 }
 
+TEST(Beacon, InTrafficVehiclesGetOnlyWhatFixedDevicesLeaveOfASequelsFrame) {
+  constexpr BeaconFormat kFormat{.frame_bytes = 120, .sequels = true};
+  constexpr DeviceId kFixed = 6;
+  Beacon sent = test_beacon(2, 777, 9 * kSecond);
+  sent.payload.assign(20, 1);
+  sent.vehicles = 20;
+  sent.echoes.resize(kFixed + 8, sent.echoes.front());
+  for (DeviceId device = 0; device < sent.echoes.size(); ++device) {
+    sent.echoes[device].device = 10 + device;
+    sent.echoes[device].listens = device >= kFixed;
+    sent.echoes[device].pressing = true;
+  }
+  BeaconWriter writer(kFormat);
+  writer.seal(sent, ed25519());
+  ASSERT_LT(writer.in_frame(), kFixed);
+  EXPECT_TRUE(writer.sequel_presses());
+  EXPECT_LT(writer.take_sequel().size(), kFormat.frame_bytes);
+  EXPECT_GT(sent.echoes.size(), kFixed);
+}
+
 TEST(Beacon, ATipGoesOnlyAsFarAsItHoldsForEveryRuler) {
   Beacon sent = test_beacon(2, 777, 9 * kSecond);
   sent.named = {5, 3999};

@@ -37,8 +37,7 @@ def case(folder: Path) -> None:
     scenario = with_traffic(folder, 0 if os.environ.get("CONTROL") else DRIVING)
 
     def answers(seed: int) -> list[dict[str, str]]:
-        # So many vehicles' stamps are late whatever becomes of the time.
-        mine = Simulation(scenario, folder / str(seed), "--seed", seed, may_break=["not_clear"])
+        mine = Simulation(scenario, folder / str(seed), "--seed", seed)
         since = int(mine.report["start_ns"]) + SETTLE_NS
         return [row for row in rows(mine.out / "answers.csv")
                 if int(row["device"]) < FIXED and int(row["true_ns"]) >= since]
