@@ -536,6 +536,8 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [R2003: A fall near a busy gateway took old stamps](records/r2003-fall-near-a-busy-gateway.md)
 - [R2810: Freeing can leave one copy](records/r2810-freeing-can-leave-one-copy.md)
 - [R2812: A reading outlasts its archive](records/r2812-a-reading-outlasts-its-archive.md)
+- [R3500: A lost issuer's clear stamps have no owner](records/r3500-a-lost-issuers-clear-stamps-have-no-owner.md)
+- [R3501: Two archives within one fall make a stamp clear](records/r3501-two-archives-within-one-fall.md)
 - [Readers guessed wrongly where a commit ended](records/half-of-a-commit.md)
 - [Readings took the room that was kept for alarms](records/readings-took-the-room-for-alarms.md)
 - [Records were given up to a disk that was not mounted](records/given-up-to-an-unmounted-disk.md)

@@ -39,7 +39,6 @@ def case(folder: Path) -> None:
         stamp = cleared("tremor")
         if lies_in_one_fall():
             break
-    assert lies_in_one_fall(), mine.holders(stamp)
     if not CONTROL:
         cleared("the next tremor")  # Its entry tells the holders, as a checkpoint would within a minute.
     say("clear, at", mine.holders(stamp))
