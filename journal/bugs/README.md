@@ -398,7 +398,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [L2300: A vehicle with a new disk stamped retries twice, beside their holders](records/l2300-a-vehicles-retry-beside-its-holders.md)
-- [L3400: some retries are stamped again beside their holders](records/l3400-some-retries-are-stamped-again.md)
+- [L3400: some retries were stamped again beside their holders](records/l3400-some-retries-are-stamped-again.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
 - [Many gets at once stalled a daemon](records/parallel-gets-stalled-a-daemon.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
@@ -543,7 +543,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Retired devices counted towards a fall's length](records/retired-devices-count-for-distance.md)
 - [Retiring a buried device stranded its stamps](records/retired-issuers-stamps-stay-exposed.md)
 - [Rot in a backup or on a shelf went unseen, or cost the whole file](records/rot-in-a-backup-or-on-a-shelf.md)
-- [S3204: a deaf neighbour stops a vehicle's stamps](records/s3204-a-deaf-neighbour-stops-a-vehicle.md)
+- [S3204: a deaf neighbour stopped a vehicle's stamps](records/s3204-a-deaf-neighbour-stops-a-vehicle.md)
 - [Signing the survey made a near copy clear](records/survey-makes-a-near-copy-clear.md)
 - [Stamps that both archives had were reported as exposed for minutes](records/second-archive-is-asked-late.md)
 - [Stamps that only holders had stayed out of the archive](records/holders-never-refill-the-archive.md)
