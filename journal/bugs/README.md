@@ -72,8 +72,10 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A consumer that polled with a cursor of 0.7 missed `cleared`](library/an-old-cursor-missed-cleared.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
+- [A pick near a restart could not be stamped](library/pick-near-a-restart-could-not-be-stamped.md)
 - [A restarted MQTT bridge read all plain stamps again](library/the-bridge-read-plain-stamps-again.md)
 - [A revocation stopped the MQTT bridge's readings](library/verdicts-stopped-the-bridges-readings.md)
+- [A sample clock dated a block across a suspend](library/sample-clock-dated-a-block-across-a-suspend.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
 - [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
 - [A sample clock trusted ties that it had not compared](library/sample-clock-trusted-ties-that-it-had-not-compared.md)

@@ -15,6 +15,7 @@ struct meshtime_sample_clock {
   meshtime::client::Client& client;
   meshtime::client::SampleClock clock;
   std::mutex mutex;
+  meshtime::HostCounter since_tie = meshtime::HostCounter::start();  ///< Shows a suspend after the last.
 };
 
 namespace {
@@ -33,6 +34,12 @@ Span checked(const meshtime_span& span) {
 meshtime_sample_clock& checked(meshtime_sample_clock* clock) {
   if (clock == nullptr) throw BadInput("the sample clock is NULL");
   return *clock;
+}
+
+/// Call with its mutex held.
+const meshtime::client::SampleClock& up_to_date(meshtime_sample_clock& clock) {
+  if (!clock.since_tie.refresh()) clock.clock.interrupt();
+  return clock.clock;
 }
 
 /// Throws if there is none, and then the clock still holds the tie against its count.
@@ -88,9 +95,11 @@ meshtime_result meshtime_tie(meshtime_sample_clock* clock, int64_t sample, const
                              int64_t timeout_ns) try {
   Span span = checked(*taken);
   span.base = checked(clock).client.base_of(span.boot);
+  const auto asked = meshtime::HostCounter::start();
   const Answer answer = time_of_tie(*clock, sample, span, checked_timeout(timeout_ns));
   const std::lock_guard lock(clock->mutex);
   clock->clock.tie(sample, span, answer);
+  clock->since_tie = asked;
   return MESHTIME_OK;
 } catch (const std::exception&) {
   return fail_by_exception();
@@ -99,7 +108,7 @@ meshtime_result meshtime_tie(meshtime_sample_clock* clock, int64_t sample, const
 meshtime_result meshtime_sample_answer(meshtime_sample_clock* clock, int64_t sample,
                                        meshtime_answer* out) try {
   const std::lock_guard lock(checked(clock).mutex);
-  *out = pack(clock->clock.answer(sample));
+  *out = pack(up_to_date(*clock).answer(sample));
   return MESHTIME_OK;
 } catch (const std::exception&) {
   *out = pack(Answer{.reason = meshtime::Reason::before_history});
@@ -109,7 +118,7 @@ meshtime_result meshtime_sample_answer(meshtime_sample_clock* clock, int64_t sam
 meshtime_result meshtime_sample_span(meshtime_sample_clock* clock, int64_t sample, meshtime_span* out) try {
   *out = {};
   const std::lock_guard lock(checked(clock).mutex);
-  *out = pack(clock->clock.span(sample));
+  *out = pack(up_to_date(*clock).span(sample));
   return MESHTIME_OK;
 } catch (const std::exception&) {
   return fail_by_exception();

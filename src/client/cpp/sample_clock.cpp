@@ -163,6 +163,7 @@ void SampleClock::tie(std::int64_t sample, const Span& span, const Answer& answe
     guides_.clear();
   }
   if (ends_doubt) doubt_.reset();
+  is_interrupted_ = false;
   if (untimed_ && untimed_->sample <= sample) untimed_.reset();
   if (untimed_) untimed_is_linked_ = tie.compares_with(*untimed_) || (goes_on && untimed_is_linked_);
   make_room(ties_);
@@ -216,6 +217,9 @@ SampleClock::Tie SampleClock::at(std::int64_t sample) const {
   if (after == ties_.end() && untimed_ && !untimed_is_linked_)
     throw std::runtime_error(
         "the later ties cannot be compared with the last good one, so a loss would not show");
+  if (after == ties_.end() && is_interrupted_)
+    throw std::runtime_error(
+        "the host has been suspended since the last good tie, so samples may have been lost");
   if (after == ties_.end()) return carry(ties_.back(), sample);
   if (after->sample == sample) return carry(*after, sample);
   if (after->stretch != (after == ties_.begin() ? 0 : after[-1].stretch))
@@ -227,6 +231,10 @@ SampleClock::Tie SampleClock::at(std::int64_t sample) const {
   if (after->sample - sample < sample - after[-1].sample) std::swap(found, other);
   // Either alone is right. They were found to fit when the later was made.
   if (Tie both = found; both.narrow(other)) found = both;
+  // Nothing can be stamped before its start began.
+  if (found.span.readings.earliest.ns < 0) {
+    if (Tie both = other; both.narrow(found)) found.span = both.span;
+  }
   found.answer.anchored = found.answer.anchored && other.answer.anchored;
   if (other.answer.status < found.answer.status) {
     found.answer.status = other.answer.status;

@@ -26,6 +26,9 @@ class SampleClock {
   /// as `tie` does. If it can be compared with no other, samples past the last tie have no answer until one
   /// can. It ends no doubt, and may be tried again.
   void check(std::int64_t sample, const Span& span);
+  /// The host has been suspended since the last tie, and the digitizer may have stood still with it. Samples
+  /// past that tie have no answer until the next.
+  void interrupt() { is_interrupted_ = true; }
   /// These throw std::runtime_error if nothing is known of it. The answer has no counter.
   [[nodiscard]] Answer answer(std::int64_t sample) const;
   [[nodiscard]] Span span(std::int64_t sample) const;
@@ -74,6 +77,7 @@ class SampleClock {
   std::vector<Tie> ties_;
   std::optional<Tie> untimed_;  ///< The furthest past those that had no time, and fitted.
   bool untimed_is_linked_ = true;
+  bool is_interrupted_ = false;
   std::vector<Guide> guides_;
   EraId era_;  ///< Of the guides.
   std::optional<Doubt> doubt_;

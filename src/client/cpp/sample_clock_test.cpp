@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <random>
+#include <thread>
 
 #include "client/cpp/deadline.h"
 #include "common/base/error.h"
@@ -122,6 +123,25 @@ TEST(SampleClock, TheFirstTimeIsCarriedBackOnlyOverTiesThatCompare) {
       EXPECT_THROW((void)clock.answer(2'000), std::runtime_error);
     }
   }
+}
+
+TEST(SampleClock, NothingPastTheLastTieIsDatedAfterASuspendUntilTheNext) {
+  SampleClock clock(1000, 50);
+  tie_at(clock, 2'000, span_of_start(1, 2 * kSecond), 2 * kSecond);
+  clock.interrupt();
+  EXPECT_TRUE(clock.answer(2'000).interval);
+  EXPECT_THROW((void)clock.answer(2'001), std::runtime_error);
+  tie_at(clock, 4'000, span_of_start(3, 4 * kSecond, 2), 4 * kSecond);
+  EXPECT_TRUE(clock.answer(4'001).interval);
+}
+
+TEST(SampleClock, ASampleFromBeforeARestartHasASpanOfTheStartThatRanThen) {
+  SampleClock clock(1000, 50);
+  tie_at(clock, 2'000, span_of_start(1, 2 * kSecond), 2 * kSecond);
+  tie_at(clock, 10'000, span_of_start(9, 10 * kSecond), 10 * kSecond);
+  EXPECT_EQ(clock.span(8'000).boot, 1);
+  EXPECT_TRUE(clock.span(8'000).readings.contains({7 * kSecond}));
+  EXPECT_EQ(clock.span(9'500).boot, 9);
 }
 
 TEST(SampleClock, SpansOfTwoStartsOnOneRawClockShowALoss) {
@@ -348,6 +368,18 @@ TEST(Timestamps, OneOfTheBootClockFromBeforeASuspendIsRefused) {
       EXPECT_THAT(place, ThrowsMessage<std::runtime_error>(HasSubstr("suspended")));
     }
   }
+}
+
+TEST(Timestamps, OneThatMayBeFromEitherSideOfASuspendIsRefused) {
+  Timestamps timestamps;
+  const Nanos before = raw_now().ns;
+  (void)timestamps.place(CLOCK_MONOTONIC_RAW, before, 0, {1, 5, 0});
+  std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  const Nanos unseen = raw_now().ns;
+  const Timestamps::Start woken{2, unseen + 1, 60 * kSecond};
+  EXPECT_EQ(timestamps.place(CLOCK_MONOTONIC_RAW, before, 0, woken).boot, 1);
+  EXPECT_THAT([&] { timestamps.place(CLOCK_MONOTONIC_RAW, unseen, 0, woken); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("suspended")));
 }
 
 TEST(Timestamps, OneFromBeforeARestartIsOfTheLastEraBeforeIt) {

@@ -7,6 +7,12 @@
 #include "device/bounds/windows.h"
 
 namespace meshtime::client {
+namespace {
+
+// No process outlasts a boot of its host, so only a suspend breaks the raw clock.
+std::uint64_t run_of(const Timestamps::Start& start) { return unbroken_name(1, {.slept = start.slept}); }
+
+}  // namespace
 
 Nanos WallSteps::place(Nanos timestamp, HostTime now, Nanos offset) {
   // A clock that is set back gives the same readings twice, for as long as the first could still be dated.
@@ -54,8 +60,7 @@ CounterBase Timestamps::base_of(BootId boot) {
   const std::lock_guard lock(mutex_);
   const auto start = std::ranges::find(noted_, boot, &Start::boot);
   if (start == noted_.end()) return {};
-  // No process outlasts a boot of its host, so only a suspend breaks the raw clock.
-  return {unbroken_name(1, {.slept = start->slept}), start->origin};
+  return {run_of(*start), start->origin};
 }
 
 Span Timestamps::place(clockid_t clock, Nanos timestamp, Nanos error, Start present) {
@@ -64,9 +69,15 @@ Span Timestamps::place(clockid_t clock, Nanos timestamp, Nanos error, Start pres
     throw BadInput("no clock of this host gave that timestamp");
   note(present);
   const std::lock_guard lock(mutex_);
-  if (present.origin > latest_.origin) earlier_ = latest_;
+  if (present.origin > latest_.origin) {
+    earlier_ = latest_;
+    earlier_seen_ = latest_seen_;
+  }
   // A new era has a new boot and the same origin.
-  if (present.origin >= latest_.origin || latest_.boot == 0) latest_ = present;
+  if (present.origin >= latest_.origin || latest_.boot == 0) {
+    latest_ = present;
+    latest_seen_ = raw_now();
+  }
   Interval<RawTime> raw = on_raw_clock(clock, timestamp).widened(error + drift(error, kAnyCounterPpb));
   raw.latest = std::min(raw.latest, raw_now());
   if (raw.width() < 0) throw BadInput("that timestamp is in the future: is it of another clock?");
@@ -75,6 +86,11 @@ Span Timestamps::place(clockid_t clock, Nanos timestamp, Nanos error, Start pres
     throw std::runtime_error("that timestamp is from before the daemon started, or is of another clock");
   if (clock == CLOCK_BOOTTIME && time_asleep().earliest > start.slept)
     throw std::runtime_error("that timestamp of CLOCK_BOOTTIME is from before the host was last suspended");
+  if (run_of(start) != run_of(present) && raw.latest > earlier_seen_) {
+    throw std::runtime_error(
+        "that timestamp is from before the daemon started, and may be from before or after the host was "
+        "suspended");
+  }
   return {{{raw.earliest.ns - start.origin}, {raw.latest.ns - start.origin}}, start.boot};
 }
 

@@ -59,6 +59,8 @@ class Timestamps {
   std::optional<ClockHistory> steered_;  ///< Of CLOCK_MONOTONIC. Made late, as a sandbox may forbid adjtimex.
   Start latest_;
   Start earlier_;
+  RawTime latest_seen_;  ///< When each was last known to run.
+  RawTime earlier_seen_;
   std::deque<Start> noted_;
 };
 
