@@ -1,6 +1,9 @@
 #include "device/links/traffic.h"
 
+#include <cstdlib>
+
 #include "common/base/sorting.h"
+#include "device/mac/hopping.h"
 
 namespace meshtime {
 namespace {
@@ -9,6 +12,8 @@ constexpr std::int64_t kHeavyTraffic = 13;  // More than a sequel has room for, 
 constexpr std::int64_t kRoundsToClear = 48;
 constexpr std::size_t kFewestSources = 5;
 constexpr std::size_t kMostSources = 8;
+constexpr std::size_t kWitnesses = 3;
+constexpr std::int64_t kSlotsInStep = 4;
 // In rounds.
 constexpr std::int64_t kUnanswered = 13;
 constexpr std::int64_t kTrial = 18;
@@ -26,6 +31,27 @@ bool sends_sequel_in(std::int64_t slot, DeviceId device, const Crowd& crowd, con
 
 void Traffic::hear_sequel(std::int64_t vehicles, const Pace& pace, Counter now) {
   if (vehicles >= kHeavyTraffic) heavy_until_ = now + kRoundsToClear * pace.period;
+}
+
+void Traffic::hear_turn(DeviceId device, const BeaconTiming& timing, const Pace& pace, Counter now) {
+  if (!timing.in_turn) return;
+  std::erase_if(turns_, [&](const Turn& each) { return each.device == device; });
+  if (turns_.size() == kWitnesses) turns_.erase(turns_.begin());
+  turns_.push_back({device, now, timing.phase.value_or(timing.next_slot() * pace.slot)});
+}
+
+// It goes by the middle one, so that no one device moves its turns.
+void Traffic::review_step(const std::optional<Trend>& course, const Pace& pace) {
+  std::array<std::int64_t, kWitnesses> leads{};
+  for (std::size_t n = 0; n < turns_.size() && course; ++n)
+    leads[n] = centred(course->at(turns_[n].heard.ns) - turns_[n].phase, pace.period) / pace.slot;
+  sort_all(leads);
+  const std::int64_t ahead = leads[kWitnesses / 2];
+  if (std::abs(ahead) <= kSlotsInStep) {
+    slots_ahead_ = 0;
+  } else if (std::abs(centred(ahead - slots_ahead_, pace.slots)) > kSlotsInStep) {
+    slots_ahead_ = ahead;
+  }
 }
 
 // Where many are in range it turns many corners, and each of them has fewer vehicles to serve.

@@ -100,7 +100,7 @@ class Road : public testing::Test {
         {.scheduled = true, .acknowledged = true, .main_round = hopping_.is_main_round(device, now.ns)});
     Speech speech = node.speech;
     speech.claim.at = links.survey_span(now, false).earliest;
-    speech.course = Trend{};
+    speech.course = speech.course.value_or(Trend{});
     const Room room = node.rooms.emplace_back(links.room(speech.claim, now));
     for (DeviceId vehicle = kFixed; vehicle < nodes.size() && room.for_vehicles && !room.only_introduces;
          ++vehicle)
@@ -201,6 +201,39 @@ TEST_F(Road, NewsForAFixedNeighbourDoesNotWaitForEncoresInTraffic) {
     links.hurry(now);
     EXPECT_EQ(links.next_round() < nodes[7].told.next, vehicles > 0);
   }
+}
+
+TEST_F(Road, AThinnedVehicleWhoseRoundsLeapGoesBackToItsPlaceInTheOthersAndGivesLongEchoes) {
+  add(kMostVehicles);
+  run(150);
+  Node& vehicle = nodes[kFixed];
+  const Counter turn = vehicle.told.next;
+  ASSERT_TRUE(std::ranges::any_of(vehicle.turn.echoes, &Echo::is_short));
+  vehicle.speech.course = Trend{0, 40 * pace.slot};
+  run(60);
+  EXPECT_EQ(vehicle.told.clock.at(now.ns), vehicle.speech.course->at(now.ns));
+  EXPECT_LE(std::abs(centred(vehicle.told.next - turn, pace.period)), 2 * pace.slot);
+  EXPECT_EQ(vehicle.turn.echoes.size(), 5U);
+  EXPECT_TRUE(std::ranges::none_of(vehicle.turn.echoes, &Echo::is_short));
+}
+
+TEST(Traffic, OneDeviceThatIsOutOfStepMovesNoVehicleButTwoOfThreeDo) {
+  const Pace pace({});
+  Traffic traffic;
+  const auto hear = [&](DeviceId device, std::int64_t late) {
+    traffic.hear_turn(device, {.slot = 3}, pace, {(3 + late) * pace.slot});
+    traffic.review_step(Trend{}, pace);
+    return traffic.slots_ahead();
+  };
+  EXPECT_EQ(hear(1, 1), 0);
+  EXPECT_EQ(hear(2, 1), 0);
+  EXPECT_EQ(hear(3, 20), 0);
+  EXPECT_EQ(hear(3, 20), 0);
+  EXPECT_EQ(hear(1, 20), 20);
+  EXPECT_EQ(hear(2, 21), 20);
+  EXPECT_EQ(hear(3, 21), 20);
+  traffic.review_step({}, pace);
+  EXPECT_EQ(traffic.slots_ahead(), 0);
 }
 
 TEST(Sweep, AVehicleLeavesASlotNearThatOfADeviceThatItHasOnlyOverheard) {

@@ -1,6 +1,6 @@
 """A vehicle whose counter leaps by 0.9 s is flagged within a minute, in heavy traffic too.
 
-It shows in about one run of ten. With CONTROL=1, there are only three vehicles.
+It seldom shows. With CONTROL=1, there are only three vehicles.
 """
 
 import json
