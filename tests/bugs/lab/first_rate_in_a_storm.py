@@ -7,6 +7,6 @@ from rig import require
 
 
 def case(folder: Path) -> None:
-    # About one seed in twenty shows it.
+    # Few seeds restart most of the voters at the wrong moment.
     error, seed = max((abs(error_ppm(folder, seed, "_stormy_start.toml")), seed) for seed in range(1, 9))
     require(error <= 3, f"on seed {seed} the mine runs {error:.1f} ppm from its crystals' mean")
