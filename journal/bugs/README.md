@@ -576,9 +576,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## Wide or missing time
 
 - [A backlog starves the time](service/backlog-starves-the-time.md)
+- [A gateway that is restarted at once serves no mirror for five seconds](service/restarted-gateway-finds-its-port-taken.md)
 - [A room on a thin tunnel splits the mine](service/room-on-a-thin-tunnel-splits-the-mine.md)
 - [A silent issuer's many starts cost their square](service/many-starts-cost-their-square.md)
 - [A small mine had no time for three minutes after a new era](service/new-era-gives-no-time.md)
+- [A stalled archive was timed from before the gateway could see it](service/stall-was-timed-before-it-began.md)
 - [A thin datum doubles every vote](service/thin-datum-doubles-every-vote.md)
 - [Alarms waited for others' reading](service/alarms-waited-at-the-archive.md)
 - [No stamp was ever called clear (O983, open)](service/never-called-clear.md)
@@ -686,6 +688,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
+- [A young measure of the chip's rate leaves a margin after a long blackout](time/young-measure-of-a-chip-leaves-a-margin.md)
 - [An empty disk goes back within an era](time/empty-disk-goes-back-within-an-era.md)
 - [An old era lingers beside anchored neighbours](time/old-era-lingers-beside-an-anchor.md)
 - [An unrated chip shows no pause between two starts](time/unrated-chip-misses-a-pause-between-starts.md)
