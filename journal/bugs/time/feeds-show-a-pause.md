@@ -20,7 +20,7 @@ Still open, as V433 and V434: between waking and the first frame, pulse or readi
 
 Two feeds that leap ahead together, which is beyond the assumptions, now move the mine at once, as a restart would. It cannot come back but by slewing. That is T2103.
 
-[Allowing for such a leap](../../../experiments/time/allow-for-a-leap-of-the-feeds.patch), as for one of the chips, was tried. Bounds then hold both times, but only until the same feeds settle the pause, so the time line leaps all the same. And an interval missed true time after a real pause, which fails `Restart.FeedsThatShowAPause*`. To keep both, no feed could ever settle a pause, and one of 10 s would leave an anchored mine wide for hours. Letting chips that did not leap deny the pause is untried: a guest's chip may stand still with it.
+[Allowing for such a leap](../../../experiments/time/allow-for-a-leap-of-the-feeds.patch), as for one of the chips, was tried. Bounds then hold both times, but only until the same feeds settle the pause, so the time line leaps all the same. And an interval missed true time after a real pause, which fails `Restart.FeedsThatShowAPause*`. To keep both, no feed could ever settle a pause, and one of 10 s would leave an anchored mine wide for hours. Nor can chips that did not leap deny the pause, as a guest's chip may stand still with it. Take a mine whose guests and chips all stand still for 10 s, and one whose feeds all leap 10 s ahead. Every counter, chip, pulse and frame is the same afterwards. The first is owed true time, so the second gets the feeds'.
 
 V434 cannot be answered with "unknown" either. A mine that is paused whole, with no feed or chip, reads exactly as one that is not, at every instant. So it would have to decline every gap in every such mine.
 

@@ -34,6 +34,6 @@ Thinning stays, as the bug that it cured was worse: [ordinary heavy traffic](../
 
 The last row was chosen for seed 102, where the vehicle had only two sources. On seeds 201 to 232, which were not tuned on, the median is 5 s and the longest 19. The three changes were not measured apart. `air/time_passes_a_crowded_fork.py`, with 220 sound vehicles, gave the same counts with and without them.
 
-**What remains.** T2106. Only a device that heard the vehicle in the 48 s before can show the leap. So one that had hardly any source, or that drives away from them all, can still go unflagged, and real daemons have not been run often enough to give a rate. The vehicle itself still takes 10 to 50 s to find the fault. It could then journal that, as hosts do, which is untried.
+**What remains.** T2106. Only a device that heard the vehicle in the 48 s before can show the leap. So one that had hardly any source, or that drives away from them all, can still go unflagged, and real daemons have been run only once since, with a flag after 4 s. The vehicle itself still takes 10 to 50 s to find the fault. It could then journal that, as hosts do, which is untried.
 
 **Test.** `Link.SoIsAJumpInASilence*`, `Road.AThinnedVehicleWhoseRoundsLeap*`, `Traffic.OneDeviceThatIsOutOfStep*` and `time/most_leaping_vehicles_in_a_crowd_are_flagged.py`. Open: `time/vehicle_in_a_crowd_is_flagged.py`.

@@ -14,4 +14,6 @@ That still left every device that is watched, as each `status` has a forecast. B
 
 **What remains.** A device that has assured a bound keeps its word, for up to a minute (T2100). It could say `unsynchronized` instead, and did until [T8](t8-assurances-are-broken.md): that takes the time from a shot that has had its GO, whose controllers are all still in one era. Nor can any device know of an era before its roster has come, and a heal can come at any instant. Those answers name the old era, are not `anchored`, and their bounds on true time hold.
 
+After `wait --group` it could withhold only its mine-wide interval. That was not built: the request does not say which bound it is for, and a plain `wait` would be left as it is.
+
 **Test.** `time/old_era_misses_utc_beside_anchored_neighbours.py`. Open: `time/assured_device_keeps_an_old_era.py`.
