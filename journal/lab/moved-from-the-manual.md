@@ -157,6 +157,18 @@ Five real daemons with emulated calendar chips are tight 219 to 226 s after a bl
 
 On 0.7, `district-accident.toml` and `buried-gateway.toml` had none, and `early-rockburst.toml` had **28**. A stamp in a burst waited **4.8 s** in `early-rockburst`, **5.3** in `rockburst-district` and **17** in `aftershocks`, against a goal of 3. The last issued **99.7%**, against 99.9. [Each run of 0.7](figures-of-0.7.md) is at `44134608`.
 
+## The working district on 0.8
+
+These are seeds 48101 to 48103, none tuned on, simulated at `aca91e4f`. Every stamp was issued, and was clear of a fall within 23 s.
+
+| | each seed |
+| --- | --- |
+| half-width, µs | 134, 137, 134 |
+| wait in calm, s | **0.61**, 0.58, **0.64** |
+| wait in the blast, s | 2.0, 2.1, 2.2 |
+| current of the median device, mA | 0.84, 0.83, 0.83 |
+| the same at the 99th percentile | 2.00, 1.92, **2.13** |
+
 ## Capacity
 
 These are for sleeping radios, and simulated.
