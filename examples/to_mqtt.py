@@ -40,6 +40,7 @@ REST_S = 2
 PATIENCE_S = 15  # For any answer of the broker's.
 UNHEARD_FOR_S = 600  # So long an alarm is repeated while it has no subscriber.
 PUBACK, NO_SUBSCRIBER, FIRST_REFUSAL, TOO_LARGE = 0x40, 0x10, 0x80, 0x95
+WRONG_VERSION = "it answers to MQTT 3.1.1, and is asked for MQTT 5 again"
 
 
 class Message(NamedTuple):
@@ -268,7 +269,7 @@ class Broker:
             self.tls.load_cert_chain(options.cert_file, options.key_file)
         self.client: mqtt.Client | None = None
         self.connect_at, self.heard_at = 0.0, 0.0
-        self.rebuffs = 0  # How often in a row it has turned a connection down, and not just been silent or away.
+        self.rebuffs = 0  # The tries in a row that went as they would with a broker that has only MQTT 3.1.1.
         self.in_flight: dict[int, Message] = {}
         self.reasons: dict[int, int] = {}
         self.places, self.largest, self.refusal = 0, 0, ""  # From the broker's answer to a connection.
@@ -307,13 +308,17 @@ class Broker:
         if code != 0:
             self.refusal = f"it refuses: {mqtt.connack_string(code) if isinstance(code, int) else code}"
             return
+        if not self.speaks_5() and self.rebuffs < 4:  # It may only have been down until now, behind a proxy.
+            self.refusal = WRONG_VERSION
+            return
         self.places = min(getattr(limits, "ReceiveMaximum", MOST_IN_FLIGHT), MOST_IN_FLIGHT)
         self.largest = getattr(limits, "MaximumPacketSize", sys.maxsize)
         self.report("link", "" if self.speaks_5() else "connected by MQTT 3.1.1, which hides refusals", "connected")
 
     def hang_up(self, why: str, is_silent: bool = False) -> None:
         self.report("link", self.refusal or why)
-        self.rebuffs = 0 if self.places or is_silent else self.rebuffs + 1
+        is_rebuff = not (self.places or is_silent) if self.speaks_5() else self.refusal == WRONG_VERSION
+        self.rebuffs = self.rebuffs + 1 if is_rebuff else 0
         if self.client and (link := self.client.socket()):
             link.close()
         self.client, self.places, self.refusal, self.is_wary = None, 0, "", bool(self.in_flight)
