@@ -48,7 +48,6 @@ class Message(NamedTuple):
     kind: str
     topic: str
     text: str
-    unheard_since: float | None
     due: float  # 0 until it has been put off.
     turn: int
 
@@ -116,8 +115,7 @@ class Outbox:
             PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
             CREATE TABLE IF NOT EXISTS place(read, saved);
             CREATE TABLE IF NOT EXISTS waiting(
-                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, unheard_since, due, event, after,
-                label, turn);
+                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, due, event, after, label, turn);
             CREATE INDEX IF NOT EXISTS by_turn ON waiting(kind, due, turn);
             CREATE INDEX IF NOT EXISTS by_source ON waiting(topic, label, turn) WHERE kind = 'alarms';
             CREATE INDEX IF NOT EXISTS put_off_by_due ON waiting(kind, topic, due) WHERE due > 0;
@@ -141,7 +139,8 @@ class Outbox:
             self.passed = event["cursor"]
             return False
         topic = f"mine/{kind}/{event['device']}"  # By number, as a name could hold a topic's wildcards.
-        self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?, ?, ?)", (
+        self.rows.execute("""INSERT INTO waiting(kind, topic, text, due, event, after, label, turn)
+                             VALUES(?, ?, ?, 0, ?, ?, ?, ?)""", (
             kind, topic, message_of(event), event.get("event", event["id"]), self.passed or self.read, event["label"],
             self.turn_of(topic, event["label"]) if kind == "alarms" else 0))
         self.read, self.passed = event["cursor"], None
@@ -158,7 +157,7 @@ class Outbox:
     def some(self, where: str, order: str, most: int, busy: set[int], *values: object) -> list[Message]:
         """No verdict passes an earlier word on its event."""
         return [Message(*row) for row in self.rows.execute(f"""
-            SELECT number, kind, topic, text, unheard_since, due, turn FROM waiting AS this {where}
+            SELECT number, kind, topic, text, due, turn FROM waiting AS this {where}
             AND number NOT IN ({','.join(map(str, busy))})
             AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
             ORDER BY {order}, number LIMIT ?""", (*values, most))]
@@ -202,8 +201,7 @@ class Outbox:
         """If a whole topic is refused, only a few of its messages are tried again at a time."""
         if message.due:
             self.rests_until[message.kind] = time.monotonic() + REST_S
-        self.rows.execute("UPDATE waiting SET due = ?, unheard_since = ? WHERE number = ?",
-                          (time.monotonic() + wait_s, message.unheard_since, message.number))
+        self.rows.execute("UPDATE waiting SET due = ? WHERE number = ?", (time.monotonic() + wait_s, message.number))
 
     def delivered_to(self) -> str | None:
         oldest = self.rows.execute("SELECT after FROM waiting ORDER BY number LIMIT 1").fetchone()
@@ -274,6 +272,8 @@ class Broker:
         self.reasons: dict[int, int] = {}
         self.places, self.largest, self.refusal = 0, 0, ""  # From the broker's answer to a connection.
         self.is_wary = False  # A message may have made it hang up, so the next goes alone.
+        self.linked_s, self.ran_at = 0.0, 0.0  # How long it has been connected. Only then can an alarm be repeated.
+        self.unheard_since: dict[int, float] = {}  # On that clock, by the alarm's number.
         self.said: dict[str, str] = {}
 
     def report(self, subject: str, trouble: str, relief: str = "") -> None:
@@ -333,7 +333,7 @@ class Broker:
         self.outbox.put_off(message, wait_s)
 
     def settle(self, message: Message, reason: int) -> None:
-        topic, now = message.topic, time.time()
+        topic = message.topic
         if reason >= FIRST_REFUSAL:
             length = " for their length" if reason == TOO_LARGE else ""
             self.report(topic, f"it refuses messages to {topic}{length}, with MQTT's reason code {reason}")
@@ -341,11 +341,12 @@ class Broker:
         self.report(topic, "")
         self.report(message.kind, f"nobody subscribes to mine/{message.kind}" if reason == NO_SUBSCRIBER else "")
         if reason == NO_SUBSCRIBER and message.kind == "alarms":
-            since = message.unheard_since or now
-            if 0 <= now - since < UNHEARD_FOR_S:
-                return self.put_off(message._replace(unheard_since=since), min((now - since) / 4, 20))
+            unheard_s = self.linked_s - self.unheard_since.setdefault(message.number, self.linked_s)
+            if unheard_s < UNHEARD_FOR_S:
+                return self.put_off(message, min(unheard_s / 4, 20))
             self.report(topic, f"no subscriber came for this alarm, which is given up: {message.text}")
         self.outbox.remove(message)
+        self.unheard_since.pop(message.number, None)
         if reason != NO_SUBSCRIBER:
             self.outbox.reopen(topic)
 
@@ -354,6 +355,9 @@ class Broker:
             self.connect()
         if not self.client:
             return time.sleep(wait_s)
+        before, self.ran_at = self.ran_at, time.monotonic()
+        if self.places:
+            self.linked_s += min(self.ran_at - before, REST_S)  # A pause of the bridge does not count either.
         if self.places and not self.in_flight:
             self.heard_at = time.monotonic()
         most, most_but_alarms = self.pace.allowed(time.monotonic())
