@@ -38,6 +38,7 @@ VERDICTS_AHEAD = 12  # So many a second pass waiting readings. One revocation ca
 SPANS_S = [10 << doublings for doublings in range(17)]  # Up to a week.
 REST_S = 2
 PATIENCE_S = 15  # For any answer of the broker's.
+HANG_UP_EVERY_S = 10
 UNHEARD_FOR_S = 600  # So long an alarm is repeated while it has no subscriber.
 PUBACK, NO_SUBSCRIBER, FIRST_REFUSAL, TOO_LARGE = 0x40, 0x10, 0x80, 0x95
 WRONG_VERSION = "it answers to MQTT 3.1.1, and is asked for MQTT 5 again"
@@ -256,6 +257,13 @@ def read_reasons(link: socket.socket, reasons: dict[int, int]) -> None:
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
 
+class Suspect(NamedTuple):
+    """A broker may refuse a message by hanging up, for its topic or its length. So can a link that fails."""
+    length: int  # The topic's shorter messages are not suspected.
+    wait_s: float
+    until: float
+
+
 class Broker:
     """It keeps trying, and says when its state changes. It has no thread, so it cannot fail unseen."""
 
@@ -271,7 +279,8 @@ class Broker:
         self.in_flight: dict[int, Message] = {}
         self.reasons: dict[int, int] = {}
         self.places, self.largest, self.refusal = 0, 0, ""  # From the broker's answer to a connection.
-        self.is_wary = False  # A message may have made it hang up, so the next goes alone.
+        self.wary_for = 0  # So many messages go alone, to find one that made it hang up.
+        self.suspects: dict[str, Suspect] = {}  # By topic.
         self.linked_s, self.ran_at = 0.0, 0.0  # How long it has been connected. Only then can an alarm be repeated.
         self.unheard_since: dict[int, float] = {}  # On that clock, by the alarm's number.
         self.said: dict[str, str] = {}
@@ -312,21 +321,43 @@ class Broker:
             self.refusal = WRONG_VERSION
             return
         self.places = min(getattr(limits, "ReceiveMaximum", MOST_IN_FLIGHT), MOST_IN_FLIGHT)
+        self.rebuffs = 0 if self.speaks_5() else self.rebuffs
         self.largest = getattr(limits, "MaximumPacketSize", sys.maxsize)
         self.report("link", "" if self.speaks_5() else "connected by MQTT 3.1.1, which hides refusals", "connected")
 
     def hang_up(self, why: str, is_silent: bool = False) -> None:
         self.report("link", self.refusal or why)
         is_rebuff = not (self.places or is_silent) if self.speaks_5() else self.refusal == WRONG_VERSION
-        self.rebuffs = self.rebuffs + 1 if is_rebuff else 0
+        if is_silent or not self.in_flight:  # Else it may only have refused a message, and is called back as it was.
+            self.rebuffs = self.rebuffs + 1 if is_rebuff else 0
         if self.client and (link := self.client.socket()):
             link.close()
-        self.client, self.places, self.refusal, self.is_wary = None, 0, "", bool(self.in_flight)
+        self.blame()
+        self.client, self.places, self.refusal = None, 0, ""
         self.in_flight, self.reasons, self.connect_at = {}, {}, time.monotonic() + REST_S / 2
 
+    def is_suspect(self, message: Message) -> bool:
+        return message.topic in self.suspects and len(message.text) >= self.suspects[message.topic].length
+
+    def blame(self) -> None:
+        """One hang-up delays nothing. After more, the suspects between them get to cause one in HANG_UP_EVERY_S."""
+        lost = list(self.in_flight.values())
+        if tried := next(filter(self.is_suspect, lost), None):
+            self.report(tried.topic, f"it hangs up at messages to {tried.topic}, which it may forbid or find too long")
+            known = self.suspects[tried.topic]
+            wait_s = min(2 * known.wait_s + REST_S, HANG_UP_EVERY_S * len(self.suspects))
+            self.suspects[tried.topic] = Suspect(known.length, wait_s, time.monotonic() + wait_s)
+            self.put_off(tried, wait_s + REST_S)  # Another of its topic gets the next try.
+        elif len(lost) == 1:
+            self.suspects[lost[0].topic] = Suspect(len(lost[0].text), 0, 0)
+        else:
+            self.wary_for = max(self.wary_for, len(lost))
+
     def on_answer(self, packet: int) -> None:
-        self.heard_at, self.is_wary = time.monotonic(), False
-        self.settle(self.in_flight.pop(packet), self.reasons.pop(packet, 0))
+        self.heard_at, self.wary_for = time.monotonic(), max(self.wary_for - 1, 0)
+        if self.is_suspect(message := self.in_flight.pop(packet)):
+            del self.suspects[message.topic]
+        self.settle(message, self.reasons.pop(packet, 0))
 
     def put_off(self, message: Message, wait_s: float = REST_S) -> None:
         self.pace.credit += 1  # It is in no subscriber's queue.
@@ -350,6 +381,22 @@ class Broker:
         if reason != NO_SUBSCRIBER:
             self.outbox.reopen(topic)
 
+    def send(self, client: mqtt.Client) -> None:
+        """Suspects go last, and one at a time."""
+        most, most_but_alarms = self.pace.allowed(time.monotonic())
+        most = min(most, min(self.places, 1 if self.wary_for else MOST_IN_FLIGHT) - len(self.in_flight))
+        busy = {each.number for each in self.in_flight.values()}
+        for message in sorted(self.outbox.next(busy, most, most_but_alarms) if most > 0 else [], key=self.is_suspect):
+            self.pace.credit -= 1
+            if len(message.topic) + len(message.text) + 10 > self.largest:
+                self.settle(message, TOO_LARGE)
+            elif self.is_suspect(message) and time.monotonic() < self.suspects[message.topic].until:
+                self.put_off(message)
+            elif self.is_suspect(message) and any(map(self.is_suspect, self.in_flight.values())):
+                self.pace.credit += 1
+            else:
+                self.in_flight[client.publish(message.topic, message.text, qos=1).mid] = message
+
     def run(self, wait_s: float) -> None:
         if not self.client and time.monotonic() >= self.connect_at:
             self.connect()
@@ -360,16 +407,12 @@ class Broker:
             self.linked_s += min(self.ran_at - before, REST_S)  # A pause of the bridge does not count either.
         if self.places and not self.in_flight:
             self.heard_at = time.monotonic()
-        most, most_but_alarms = self.pace.allowed(time.monotonic())
-        most = min(most, min(self.places, 1 if self.is_wary else MOST_IN_FLIGHT) - len(self.in_flight))
-        busy = {each.number for each in self.in_flight.values()}
-        for message in self.outbox.next(busy, most, most_but_alarms) if most > 0 else []:
-            self.pace.credit -= 1
-            if len(message.topic) + len(message.text) + 10 > self.largest:
-                self.settle(message, TOO_LARGE)
-            else:
-                self.in_flight[self.client.publish(message.topic, message.text, qos=1).mid] = message
-        if self.client.loop(wait_s) != mqtt.MQTT_ERR_SUCCESS or self.refusal:
+        try:
+            self.send(self.client)
+            result = self.client.loop(wait_s)
+        except OSError as failure:  # Paho 1 lets those of TLS through.
+            return self.hang_up(f"the connection failed: {failure}")
+        if result != mqtt.MQTT_ERR_SUCCESS or self.refusal:
             self.hang_up("it hung up" + ("" if self.tls else ". If it does so every time, that port may want TLS"))
         elif time.monotonic() - self.heard_at > PATIENCE_S:
             self.hang_up(f"it has not answered for {PATIENCE_S} s", is_silent=True)

@@ -67,6 +67,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## Libraries
 
 - [A Python follower was not told of a loss](library/python-follower-is-not-told-of-a-loss.md)
+- [A broker that hung up at one alarm stopped the MQTT bridge](library/a-hang-up-stopped-the-bridge.md)
 - [A capture from after a pause was signed 20 s wrong](library/a-capture-outlived-a-pause.md)
 - [A capture from the first moment of a time lost it in a crash](library/first-time-is-not-recalled.md)
 - [A consumer that polled with a cursor of 0.7 missed `cleared`](library/an-old-cursor-missed-cleared.md)
@@ -78,7 +79,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
 - [A sample clock trusted ties that it had not compared](library/sample-clock-trusted-ties-that-it-had-not-compared.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
+- [A step of the date made the MQTT bridge give an alarm up](library/a-step-of-the-date-gave-an-alarm-up.md)
 - [A stuck sensor held up the MQTT bridge's alarms](library/a-stuck-sensor-held-up-the-bridges-alarms.md)
+- [An outage behind a proxy made the MQTT bridge fall back, and lose an alarm](library/a-proxy-made-the-bridge-fall-back.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
 - [Consumers of `events` missed doubts, and their alarms waited for others'](library/consumers-missed-doubts.md)
 - [L1: files of equal content shared one stamp](library/l1-batch-shares-a-stamp.md)

@@ -22,7 +22,7 @@ The cursor's own file still stays before everything that waits, so it means what
 
 An alarm with no subscriber is not repeated for ever, as a broker may say so of a message that a rule of its own has taken.
 
-A bridge with no user now tries MQTT 5 first. At first it fell back on 3.1.1 after any failed connection. Another tester hung the broker for 25 s, and the bridge then spoke 3.1.1 for good, and lost an alarm. It now falls back only after three refusals in a row, for one connection, and says so (`clients/bridge_falls_back_and_loses_an_alarm.py`).
+A bridge with no user now tries MQTT 5 first. At first it fell back on 3.1.1 after any failed connection. Another tester hung the broker for 25 s, and the bridge then spoke 3.1.1 for good, and lost an alarm. It now falls back only after three refusals in a row, for one connection, and says so (`clients/bridge_falls_back_and_loses_an_alarm.py`). That was [not enough](a-proxy-made-the-bridge-fall-back.md).
 
 **The speed had a cost, R2002.** With a backlog of 4,000 and a subscriber that takes 20 ms a message, a default Mosquitto's queue of 1,000 overflows, and half of ten alarms were dropped. The old bridge was too slow for that over a long link, where its alarms waited for minutes instead. The broker acknowledges what it drops, so the bridge cannot see it. It now [paces a backlog](r2002-the-bridge-flooded-its-broker.md).
 
