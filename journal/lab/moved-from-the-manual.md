@@ -155,4 +155,39 @@ Five real daemons with emulated calendar chips are tight 219 to 226 s after a bl
 
 ## Late stamps
 
-On 0.7, `district-accident.toml` and `buried-gateway.toml` had none.
+On 0.7, `district-accident.toml` and `buried-gateway.toml` had none, and `early-rockburst.toml` had **28**. A stamp in a burst waited **4.8 s** in `early-rockburst`, **5.3** in `rockburst-district` and **17** in `aftershocks`, against a goal of 3. The last issued **99.7%**, against 99.9. [Each run of 0.7](figures-of-0.7.md) is at `44134608`.
+
+## The working district on 0.8
+
+These are seeds 48101 to 48103, none tuned on, simulated at `aca91e4f`. Every stamp was issued, and was clear of a fall within 23 s.
+
+| | each seed |
+| --- | --- |
+| half-width, µs | 134, 137, 134 |
+| wait in calm, s | **0.61**, 0.58, **0.64** |
+| wait in the blast, s | 2.0, 2.1, 2.2 |
+| current of the median device, mA | 0.84, 0.83, 0.83 |
+| the same at the 99th percentile | 2.00, 1.92, **2.13** |
+
+## Capacity
+
+These are for sleeping radios, and simulated.
+
+| what | about | goal |
+| --- | --- | --- |
+| stamps a second that a gateway takes, on 16, 4 and 1 channels (0.7) | 49, **18** and 9.8 | 45, 20 and 8 |
+| the same at a crowded junction on few channels (0.5) | 2 | |
+| stamps issued where devices hear twenty others, on four to six channels (0.5) | 1 a second for each 15 to 25 devices | |
+| devices that one gateway can clear for a blast (0.5) | 400; 200 in one tunnel; 80 on one channel | |
+
+## Writes to flash
+
+On ext4, less its own journal, an idle daemon writes 84 to 114 MB a day (`bench/flash.py 240 1 1`, on 0.4 or earlier). Stamps 2 s apart cost their issuer 53 KB each, and each device that keeps them up to 49 KB.
+
+## The sweep
+
+On [0.6](figures-of-0.7.md#the-sweep-on-06), **37 of 1,520 seeds failed, and 31 of those broke a promise**, nearly all by late stamps. None gave a wrong interval or lost a record.
+
+## The bridge, and miniSEED
+
+At the bridge's pace, a quiet mine's backlog of 4,000 readings took 150 s. An hour from a crystal that was 37 ppm fast, read by ObsPy at the nominal rate, ended 133 ms out.
