@@ -169,18 +169,20 @@ class Outbox:
             return self.some("INDEXED BY put_off_by_due WHERE kind = ? AND topic > ? AND due > 0 AND due <= ?",
                              "topic, due", 1, busy | {each.number for each in found}, kind, topic, now)
         found: list[Message] = []
-        while len(found) < most and (one := first_after(self.last_retried[kind]) or first_after("")):
+        topic = self.last_retried[kind]
+        while len(found) < most and (one := first_after(topic) or first_after("")):
             found += one
-            self.last_retried[kind] = one[0].topic
+            topic = one[0].topic
         return found
 
     def next(self, busy: set[int], most: int, most_but_alarms: int) -> list[Message]:
         """Alarms get the places first, and then some verdicts."""
-        now, found = time.monotonic(), []
+        now, found, rounds = time.monotonic(), [], {}
         for kind in KINDS if most_but_alarms else KINDS[:1]:
             found += self.some("WHERE kind = ? AND due = 0", "turn", most, busy, kind)
             if now >= self.rests_until[kind]:
-                found += self.retries(kind, most if kind == "alarms" else min(most, most_but_alarms), busy, now)
+                rounds[kind] = self.retries(kind, most if kind == "alarms" else min(most, most_but_alarms), busy, now)
+                found += rounds[kind]
         found.sort(key=lambda each: (KINDS.index(each.kind), each.turn if each.kind == "alarms" else each.number))
         self.verdicts_paid_at = max(self.verdicts_paid_at, now - MOST_IN_FLIGHT / VERDICTS_AHEAD)
         ahead = int((now - self.verdicts_paid_at) * VERDICTS_AHEAD)
@@ -188,7 +190,12 @@ class Outbox:
         found.sort(key=lambda each: each.number in behind)
         going = [each for place, each in enumerate(found[:most]) if each.kind == "alarms" or place < most_but_alarms]
         self.verdicts_paid_at += min(sum(each.kind == "doubts" for each in going), ahead) / VERDICTS_AHEAD
-        return sorted(going)
+        chosen = [each for each in going if not each.due]
+        for kind, retries in rounds.items():  # A round moves on only by the places that it won.
+            for retry in retries[:sum(each.kind == kind and each.due > 0 for each in going)]:
+                chosen.append(retry)
+                self.last_retried[kind] = retry.topic
+        return sorted(chosen)
 
     def remove(self, message: Message) -> None:
         self.rows.execute("DELETE FROM waiting WHERE number = ?", (message.number,))
@@ -429,7 +436,9 @@ def message_of(event: dict[str, Any]) -> str:
                                               "may_be_retry")}
     message["id"] = event.get("event", event["id"])
     message["verdict"] = verdict(event)
-    message["reading"] = (event["data"] or b"").decode(errors="backslashreplace")
+    data = event["data"] or b""
+    message["reading"] = data.decode(errors="backslashreplace")
+    message["reading_hex"] = None if message["reading"].encode() == data else data.hex()
     for name in ("earliest_ns", "latest_ns"):  # As text, since they pass 2**53.
         message[name] = None if event[name] is None else str(event[name])
     # Only the bounds on true time prove UTC, and only until the list of leap seconds expires.

@@ -139,7 +139,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Refused alarms starved the MQTT bridge's retries](library/refused-alarms-starved-the-bridges-retries.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
 - [The MQTT bridge fell ever further behind a mirror on a timer](library/the-bridge-fell-behind-a-mirror-on-a-timer.md)
+- [The MQTT bridge gave two readings as the same text](library/the-bridge-blurred-binary-data.md)
 - [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)
+- [The MQTT bridge's round of retries skipped a topic](library/the-bridges-round-skipped-a-topic.md)
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
 - [The examples dated waiting input late](library/examples-dated-waiting-input-late.md)

@@ -10,4 +10,4 @@ Found by a tester that had not written the code (a model).
 
 **Cost.** A restart begins the ten minutes again, which only repeats an alarm that nobody has heard.
 
-**Test.** `clients/step_of_the_date_gives_an_alarm_up.py`.
+**Tests.** `clients/step_of_the_date_gives_an_alarm_up.py`, and `clients/bridge_on_a_played_clock.py` for an outage and for the end of the ten minutes.
