@@ -555,6 +555,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [The news of a cross-cut was never told](records/opening-was-never-told.md)
 - [The shelf of a lost archive could not be brought back](records/shelf-of-a-lost-archive.md)
 - [Two alarms took turns with no rest, and a device hung](records/two-alarms-take-turns-for-ever.md)
+- [Two dead neighbours keep a few devices' stamps exposed for good](records/two-dead-neighbours-keep-stamps-exposed.md)
 - [Two far holders made a pair, though they never held the stamp together](records/two-far-holders-that-never-held-it-together.md)
 - [Two full gateways held an alarm up](records/full-gateways-hold-up-an-alarm.md)
 - [Two heals echoed, and exposed a calm mine twice a minute](records/two-heals-echo.md)

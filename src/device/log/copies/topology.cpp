@@ -460,8 +460,8 @@ void Topology::note_end(const net::Heading& heading, DeviceId end, std::size_t s
   } else if (passed != path.end()) {
     const std::size_t known = gaps_.size();
     note_gap(path, end);
-    // If a probe then gets through, that one was only missing.
-    if (gaps_.size() > known && passed + 1 == path.end()) shun(path.back(), kGapLasts);
+    // If a probe then gets through, those few were only missing. A hop passes over no more.
+    if (gaps_.size() > known && path.end() - passed < std::ptrdiff_t{kHop}) shun(path.back(), kGapLasts);
   }
 }
 
