@@ -146,3 +146,8 @@ Between 413 and 470 s, two machines lost power for 15 s, one of them with the mi
 | views that missed a dead device, or called a sound one silent | none that the witness found; 16 views listed silent devices |
 
 The witness failed the run on service: 3,859 requests got no reply, nearly all while the mine was behind, and the mine-wide p99 in calm was 222 µs. `witness.py collect` also stops at `surface-archive` when gateways are mirrored, as that is then a folder of archives. It had listed the devices' disks by then.
+
+## The tenth question
+
+Does the cure for [the stall at crowded forks](../bugs/service/s3300-the-time-stalls-at-a-crowded-fork.md), which was found on small mines, end the loss of time in calm at full size? And what are the release's figures on a new seed?
+Each run takes about seven processor hours, which the machine that runs the tests cannot spare. So one more of 32 cores simulates seed 30901 again, and the new seed 40901.
