@@ -288,6 +288,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [O1400: A vehicle never called a far copy clear](operating/o1400-a-vehicle-never-said-clear.md)
 - [O2811: A damaged segment needs room in the temporary folder](operating/o2811-a-damaged-segment-needs-room.md)
 - [O2850 to O2852: Reports that ask nobody](operating/reports-that-ask-nobody.md)
+- [O3502: An alarm is hidden for 30 s after a crash, while the gateway has no time](operating/o3502-alarm-is-hidden-while-the-gateway-has-no-time.md)
 - [One damaged file kept later ones from being attached](operating/damaged-file-stopped-attaching.md)
 - [One gateway had a sound device flagged in others' names](operating/hearsay-replaced-own-reports.md)
 - [One gateway hid every newcomer](operating/one-gateway-hid-newcomers.md)
@@ -406,6 +407,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [L2300: A vehicle with a new disk stamped retries twice, beside their holders](records/l2300-a-vehicles-retry-beside-its-holders.md)
 - [L3400: some retries were stamped again beside their holders](records/l3400-some-retries-are-stamped-again.md)
+- [L3503: A retry is not marked while its one holder is off](records/l3503-retry-is-not-marked-while-its-one-holder-is-off.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
 - [Many gets at once stalled a daemon](records/parallel-gets-stalled-a-daemon.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
