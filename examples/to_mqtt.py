@@ -38,8 +38,10 @@ VERDICTS_AHEAD = 12  # So many a second pass waiting readings. One revocation ca
 SPANS_S = [10 << doublings for doublings in range(17)]  # Up to a week.
 REST_S = 2
 PATIENCE_S = 15  # For any answer of the broker's.
+HANG_UP_EVERY_S = 10
 UNHEARD_FOR_S = 600  # So long an alarm is repeated while it has no subscriber.
 PUBACK, NO_SUBSCRIBER, FIRST_REFUSAL, TOO_LARGE = 0x40, 0x10, 0x80, 0x95
+WRONG_VERSION = "it answers to MQTT 3.1.1, and is asked for MQTT 5 again"
 
 
 class Message(NamedTuple):
@@ -47,7 +49,6 @@ class Message(NamedTuple):
     kind: str
     topic: str
     text: str
-    unheard_since: float | None
     due: float  # 0 until it has been put off.
     turn: int
 
@@ -115,8 +116,7 @@ class Outbox:
             PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
             CREATE TABLE IF NOT EXISTS place(read, saved);
             CREATE TABLE IF NOT EXISTS waiting(
-                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, unheard_since, due, event, after,
-                label, turn);
+                number INTEGER PRIMARY KEY AUTOINCREMENT, kind, topic, text, due, event, after, label, turn);
             CREATE INDEX IF NOT EXISTS by_turn ON waiting(kind, due, turn);
             CREATE INDEX IF NOT EXISTS by_source ON waiting(topic, label, turn) WHERE kind = 'alarms';
             CREATE INDEX IF NOT EXISTS put_off_by_due ON waiting(kind, topic, due) WHERE due > 0;
@@ -140,7 +140,8 @@ class Outbox:
             self.passed = event["cursor"]
             return False
         topic = f"mine/{kind}/{event['device']}"  # By number, as a name could hold a topic's wildcards.
-        self.rows.execute("INSERT INTO waiting VALUES(NULL, ?, ?, ?, NULL, 0, ?, ?, ?, ?)", (
+        self.rows.execute("""INSERT INTO waiting(kind, topic, text, due, event, after, label, turn)
+                             VALUES(?, ?, ?, 0, ?, ?, ?, ?)""", (
             kind, topic, message_of(event), event.get("event", event["id"]), self.passed or self.read, event["label"],
             self.turn_of(topic, event["label"]) if kind == "alarms" else 0))
         self.read, self.passed = event["cursor"], None
@@ -157,7 +158,7 @@ class Outbox:
     def some(self, where: str, order: str, most: int, busy: set[int], *values: object) -> list[Message]:
         """No verdict passes an earlier word on its event."""
         return [Message(*row) for row in self.rows.execute(f"""
-            SELECT number, kind, topic, text, unheard_since, due, turn FROM waiting AS this {where}
+            SELECT number, kind, topic, text, due, turn FROM waiting AS this {where}
             AND number NOT IN ({','.join(map(str, busy))})
             AND NOT EXISTS (SELECT 1 FROM waiting WHERE event = this.event AND number < this.number)
             ORDER BY {order}, number LIMIT ?""", (*values, most))]
@@ -168,18 +169,20 @@ class Outbox:
             return self.some("INDEXED BY put_off_by_due WHERE kind = ? AND topic > ? AND due > 0 AND due <= ?",
                              "topic, due", 1, busy | {each.number for each in found}, kind, topic, now)
         found: list[Message] = []
-        while len(found) < most and (one := first_after(self.last_retried[kind]) or first_after("")):
+        topic = self.last_retried[kind]
+        while len(found) < most and (one := first_after(topic) or first_after("")):
             found += one
-            self.last_retried[kind] = one[0].topic
+            topic = one[0].topic
         return found
 
     def next(self, busy: set[int], most: int, most_but_alarms: int) -> list[Message]:
         """Alarms get the places first, and then some verdicts."""
-        now, found = time.monotonic(), []
+        now, found, rounds = time.monotonic(), [], {}
         for kind in KINDS if most_but_alarms else KINDS[:1]:
             found += self.some("WHERE kind = ? AND due = 0", "turn", most, busy, kind)
             if now >= self.rests_until[kind]:
-                found += self.retries(kind, most if kind == "alarms" else min(most, most_but_alarms), busy, now)
+                rounds[kind] = self.retries(kind, most if kind == "alarms" else min(most, most_but_alarms), busy, now)
+                found += rounds[kind]
         found.sort(key=lambda each: (KINDS.index(each.kind), each.turn if each.kind == "alarms" else each.number))
         self.verdicts_paid_at = max(self.verdicts_paid_at, now - MOST_IN_FLIGHT / VERDICTS_AHEAD)
         ahead = int((now - self.verdicts_paid_at) * VERDICTS_AHEAD)
@@ -187,7 +190,12 @@ class Outbox:
         found.sort(key=lambda each: each.number in behind)
         going = [each for place, each in enumerate(found[:most]) if each.kind == "alarms" or place < most_but_alarms]
         self.verdicts_paid_at += min(sum(each.kind == "doubts" for each in going), ahead) / VERDICTS_AHEAD
-        return sorted(going)
+        chosen = [each for each in going if not each.due]
+        for kind, retries in rounds.items():  # A round moves on only by the places that it won.
+            for retry in retries[:sum(each.kind == kind and each.due > 0 for each in going)]:
+                chosen.append(retry)
+                self.last_retried[kind] = retry.topic
+        return sorted(chosen)
 
     def remove(self, message: Message) -> None:
         self.rows.execute("DELETE FROM waiting WHERE number = ?", (message.number,))
@@ -201,8 +209,7 @@ class Outbox:
         """If a whole topic is refused, only a few of its messages are tried again at a time."""
         if message.due:
             self.rests_until[message.kind] = time.monotonic() + REST_S
-        self.rows.execute("UPDATE waiting SET due = ?, unheard_since = ? WHERE number = ?",
-                          (time.monotonic() + wait_s, message.unheard_since, message.number))
+        self.rows.execute("UPDATE waiting SET due = ? WHERE number = ?", (time.monotonic() + wait_s, message.number))
 
     def delivered_to(self) -> str | None:
         oldest = self.rows.execute("SELECT after FROM waiting ORDER BY number LIMIT 1").fetchone()
@@ -257,6 +264,13 @@ def read_reasons(link: socket.socket, reasons: dict[int, int]) -> None:
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
 
+class Suspect(NamedTuple):
+    """A broker may refuse a message by hanging up, for its topic or its length. So can a link that fails."""
+    length: int  # The topic's shorter messages are not suspected.
+    wait_s: float
+    until: float
+
+
 class Broker:
     """It keeps trying, and says when its state changes. It has no thread, so it cannot fail unseen."""
 
@@ -268,11 +282,14 @@ class Broker:
             self.tls.load_cert_chain(options.cert_file, options.key_file)
         self.client: mqtt.Client | None = None
         self.connect_at, self.heard_at = 0.0, 0.0
-        self.rebuffs = 0  # How often in a row it has turned a connection down, and not just been silent or away.
+        self.rebuffs = 0  # The tries in a row that went as they would with a broker that has only MQTT 3.1.1.
         self.in_flight: dict[int, Message] = {}
         self.reasons: dict[int, int] = {}
         self.places, self.largest, self.refusal = 0, 0, ""  # From the broker's answer to a connection.
-        self.is_wary = False  # A message may have made it hang up, so the next goes alone.
+        self.wary_for = 0  # So many messages go alone, to find one that made it hang up.
+        self.suspects: dict[str, Suspect] = {}  # By topic.
+        self.linked_s, self.ran_at = 0.0, 0.0  # How long it has been connected. Only then can an alarm be repeated.
+        self.unheard_since: dict[int, float] = {}  # On that clock, by the alarm's number.
         self.said: dict[str, str] = {}
 
     def report(self, subject: str, trouble: str, relief: str = "") -> None:
@@ -307,28 +324,54 @@ class Broker:
         if code != 0:
             self.refusal = f"it refuses: {mqtt.connack_string(code) if isinstance(code, int) else code}"
             return
+        if not self.speaks_5() and self.rebuffs < 4:  # It may only have been down until now, behind a proxy.
+            self.refusal = WRONG_VERSION
+            return
         self.places = min(getattr(limits, "ReceiveMaximum", MOST_IN_FLIGHT), MOST_IN_FLIGHT)
+        self.rebuffs = 0 if self.speaks_5() else self.rebuffs
         self.largest = getattr(limits, "MaximumPacketSize", sys.maxsize)
         self.report("link", "" if self.speaks_5() else "connected by MQTT 3.1.1, which hides refusals", "connected")
 
     def hang_up(self, why: str, is_silent: bool = False) -> None:
         self.report("link", self.refusal or why)
-        self.rebuffs = 0 if self.places or is_silent else self.rebuffs + 1
+        is_rebuff = not (self.places or is_silent) if self.speaks_5() else self.refusal == WRONG_VERSION
+        if is_silent or not self.in_flight:  # Else it may only have refused a message, and is called back as it was.
+            self.rebuffs = self.rebuffs + 1 if is_rebuff else 0
         if self.client and (link := self.client.socket()):
             link.close()
-        self.client, self.places, self.refusal, self.is_wary = None, 0, "", bool(self.in_flight)
+        self.blame()
+        self.client, self.places, self.refusal = None, 0, ""
         self.in_flight, self.reasons, self.connect_at = {}, {}, time.monotonic() + REST_S / 2
 
+    def is_suspect(self, message: Message) -> bool:
+        return message.topic in self.suspects and len(message.text) >= self.suspects[message.topic].length
+
+    def blame(self) -> None:
+        """One hang-up delays nothing. After more, the suspects between them get to cause one in HANG_UP_EVERY_S."""
+        lost = list(self.in_flight.values())
+        if tried := next(filter(self.is_suspect, lost), None):
+            self.report(tried.topic, f"it hangs up at messages to {tried.topic}, which it may forbid or find too long")
+            known = self.suspects[tried.topic]
+            wait_s = min(2 * known.wait_s + REST_S, HANG_UP_EVERY_S * len(self.suspects))
+            self.suspects[tried.topic] = Suspect(known.length, wait_s, time.monotonic() + wait_s)
+            self.put_off(tried, wait_s + REST_S)  # Another of its topic gets the next try.
+        elif len(lost) == 1:
+            self.suspects[lost[0].topic] = Suspect(len(lost[0].text), 0, 0)
+        else:
+            self.wary_for = max(self.wary_for, len(lost))
+
     def on_answer(self, packet: int) -> None:
-        self.heard_at, self.is_wary = time.monotonic(), False
-        self.settle(self.in_flight.pop(packet), self.reasons.pop(packet, 0))
+        self.heard_at, self.wary_for = time.monotonic(), max(self.wary_for - 1, 0)
+        if self.is_suspect(message := self.in_flight.pop(packet)):
+            del self.suspects[message.topic]
+        self.settle(message, self.reasons.pop(packet, 0))
 
     def put_off(self, message: Message, wait_s: float = REST_S) -> None:
         self.pace.credit += 1  # It is in no subscriber's queue.
         self.outbox.put_off(message, wait_s)
 
     def settle(self, message: Message, reason: int) -> None:
-        topic, now = message.topic, time.time()
+        topic = message.topic
         if reason >= FIRST_REFUSAL:
             length = " for their length" if reason == TOO_LARGE else ""
             self.report(topic, f"it refuses messages to {topic}{length}, with MQTT's reason code {reason}")
@@ -336,31 +379,47 @@ class Broker:
         self.report(topic, "")
         self.report(message.kind, f"nobody subscribes to mine/{message.kind}" if reason == NO_SUBSCRIBER else "")
         if reason == NO_SUBSCRIBER and message.kind == "alarms":
-            since = message.unheard_since or now
-            if 0 <= now - since < UNHEARD_FOR_S:
-                return self.put_off(message._replace(unheard_since=since), min((now - since) / 4, 20))
+            unheard_s = self.linked_s - self.unheard_since.setdefault(message.number, self.linked_s)
+            if unheard_s < UNHEARD_FOR_S:
+                return self.put_off(message, min(unheard_s / 4, 20))
             self.report(topic, f"no subscriber came for this alarm, which is given up: {message.text}")
         self.outbox.remove(message)
+        self.unheard_since.pop(message.number, None)
         if reason != NO_SUBSCRIBER:
             self.outbox.reopen(topic)
+
+    def send(self, client: mqtt.Client) -> None:
+        """Suspects go last, and one at a time."""
+        most, most_but_alarms = self.pace.allowed(time.monotonic())
+        most = min(most, min(self.places, 1 if self.wary_for else MOST_IN_FLIGHT) - len(self.in_flight))
+        busy = {each.number for each in self.in_flight.values()}
+        for message in sorted(self.outbox.next(busy, most, most_but_alarms) if most > 0 else [], key=self.is_suspect):
+            self.pace.credit -= 1
+            if len(message.topic) + len(message.text) + 10 > self.largest:
+                self.settle(message, TOO_LARGE)
+            elif self.is_suspect(message) and time.monotonic() < self.suspects[message.topic].until:
+                self.put_off(message)
+            elif self.is_suspect(message) and any(map(self.is_suspect, self.in_flight.values())):
+                self.pace.credit += 1
+            else:
+                self.in_flight[client.publish(message.topic, message.text, qos=1).mid] = message
 
     def run(self, wait_s: float) -> None:
         if not self.client and time.monotonic() >= self.connect_at:
             self.connect()
         if not self.client:
             return time.sleep(wait_s)
+        before, self.ran_at = self.ran_at, time.monotonic()
+        if self.places:
+            self.linked_s += min(self.ran_at - before, REST_S)  # A pause of the bridge does not count either.
         if self.places and not self.in_flight:
             self.heard_at = time.monotonic()
-        most, most_but_alarms = self.pace.allowed(time.monotonic())
-        most = min(most, min(self.places, 1 if self.is_wary else MOST_IN_FLIGHT) - len(self.in_flight))
-        busy = {each.number for each in self.in_flight.values()}
-        for message in self.outbox.next(busy, most, most_but_alarms) if most > 0 else []:
-            self.pace.credit -= 1
-            if len(message.topic) + len(message.text) + 10 > self.largest:
-                self.settle(message, TOO_LARGE)
-            else:
-                self.in_flight[self.client.publish(message.topic, message.text, qos=1).mid] = message
-        if self.client.loop(wait_s) != mqtt.MQTT_ERR_SUCCESS or self.refusal:
+        try:
+            self.send(self.client)
+            result = self.client.loop(wait_s)
+        except OSError as failure:  # Paho 1 lets those of TLS through.
+            return self.hang_up(f"the connection failed: {failure}")
+        if result != mqtt.MQTT_ERR_SUCCESS or self.refusal:
             self.hang_up("it hung up" + ("" if self.tls else ". If it does so every time, that port may want TLS"))
         elif time.monotonic() - self.heard_at > PATIENCE_S:
             self.hang_up(f"it has not answered for {PATIENCE_S} s", is_silent=True)
@@ -377,7 +436,9 @@ def message_of(event: dict[str, Any]) -> str:
                                               "may_be_retry")}
     message["id"] = event.get("event", event["id"])
     message["verdict"] = verdict(event)
-    message["reading"] = (event["data"] or b"").decode(errors="backslashreplace")
+    data = event["data"] or b""
+    message["reading"] = data.decode(errors="backslashreplace")
+    message["reading_hex"] = None if message["reading"].encode() == data else data.hex()
     for name in ("earliest_ns", "latest_ns"):  # As text, since they pass 2**53.
         message[name] = None if event[name] is None else str(event[name])
     # Only the bounds on true time prove UTC, and only until the list of leap seconds expires.

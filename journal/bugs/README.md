@@ -67,6 +67,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## Libraries
 
 - [A Python follower was not told of a loss](library/python-follower-is-not-told-of-a-loss.md)
+- [A broker that hung up at one alarm stopped the MQTT bridge](library/a-hang-up-stopped-the-bridge.md)
 - [A capture from after a pause was signed 20 s wrong](library/a-capture-outlived-a-pause.md)
 - [A capture from the first moment of a time lost it in a crash](library/first-time-is-not-recalled.md)
 - [A consumer that polled with a cursor of 0.7 missed `cleared`](library/an-old-cursor-missed-cleared.md)
@@ -80,7 +81,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
 - [A sample clock trusted ties that it had not compared](library/sample-clock-trusted-ties-that-it-had-not-compared.md)
 - [A short stall left clients with no time](library/a-short-stall-left-clients-with-no-time.md)
+- [A step of the date made the MQTT bridge give an alarm up](library/a-step-of-the-date-gave-an-alarm-up.md)
 - [A stuck sensor held up the MQTT bridge's alarms](library/a-stuck-sensor-held-up-the-bridges-alarms.md)
+- [An outage behind a proxy made the MQTT bridge fall back, and lose an alarm](library/a-proxy-made-the-bridge-fall-back.md)
 - [Captures beside a hung daemon lost their time](library/captures-beside-a-hung-daemon.md)
 - [Consumers of `events` missed doubts, and their alarms waited for others'](library/consumers-missed-doubts.md)
 - [L1: files of equal content shared one stamp](library/l1-batch-shares-a-stamp.md)
@@ -136,7 +139,9 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Refused alarms starved the MQTT bridge's retries](library/refused-alarms-starved-the-bridges-retries.md)
 - [The C header misstated retry keys and alarms](library/the-header-misstated-retry-keys.md)
 - [The MQTT bridge fell ever further behind a mirror on a timer](library/the-bridge-fell-behind-a-mirror-on-a-timer.md)
+- [The MQTT bridge gave two readings as the same text](library/the-bridge-blurred-binary-data.md)
 - [The MQTT bridge held alarms back, hung, and lost one](library/the-bridge-held-alarms-back.md)
+- [The MQTT bridge's round of retries skipped a topic](library/the-bridges-round-skipped-a-topic.md)
 - [The MQTT example dropped an alarm](library/the-mqtt-example-dropped-an-alarm.md)
 - [The MQTT example hid a refusal](library/the-mqtt-example-hid-a-refusal.md)
 - [The examples dated waiting input late](library/examples-dated-waiting-input-late.md)
@@ -283,6 +288,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [O1400: A vehicle never called a far copy clear](operating/o1400-a-vehicle-never-said-clear.md)
 - [O2811: A damaged segment needs room in the temporary folder](operating/o2811-a-damaged-segment-needs-room.md)
 - [O2850 to O2852: Reports that ask nobody](operating/reports-that-ask-nobody.md)
+- [O3502: An alarm is hidden for 30 s after a crash, while the gateway has no time](operating/o3502-alarm-is-hidden-while-the-gateway-has-no-time.md)
 - [One damaged file kept later ones from being attached](operating/damaged-file-stopped-attaching.md)
 - [One gateway had a sound device flagged in others' names](operating/hearsay-replaced-own-reports.md)
 - [One gateway hid every newcomer](operating/one-gateway-hid-newcomers.md)
@@ -401,6 +407,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [L2300: A vehicle with a new disk stamped retries twice, beside their holders](records/l2300-a-vehicles-retry-beside-its-holders.md)
 - [L3400: some retries were stamped again beside their holders](records/l3400-some-retries-are-stamped-again.md)
+- [L3503: A retry is not marked while its one holder is off](records/l3503-retry-is-not-marked-while-its-one-holder-is-off.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
 - [Many gets at once stalled a daemon](records/parallel-gets-stalled-a-daemon.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
@@ -557,6 +564,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [The news of a cross-cut was never told](records/opening-was-never-told.md)
 - [The shelf of a lost archive could not be brought back](records/shelf-of-a-lost-archive.md)
 - [Two alarms took turns with no rest, and a device hung](records/two-alarms-take-turns-for-ever.md)
+- [Two dead neighbours keep a few devices' stamps exposed for good](records/two-dead-neighbours-keep-stamps-exposed.md)
 - [Two far holders made a pair, though they never held the stamp together](records/two-far-holders-that-never-held-it-together.md)
 - [Two full gateways held an alarm up](records/full-gateways-hold-up-an-alarm.md)
 - [Two heals echoed, and exposed a calm mine twice a minute](records/two-heals-echo.md)
