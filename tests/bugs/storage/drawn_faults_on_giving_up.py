@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from _disks import surface
-from rig import confirmed, eventually, must, require, text, until
+from rig import confirmed, eventually, must, require, text, until, within
 from rig.archives import GATEWAY, command, states, timeline, uploaded
 from rig.disks import MAKE, fill_for_good, real_disk
 
@@ -113,14 +113,22 @@ class History:
         must("umount", self.folder / name)
         must("mount", "--bind", disk, self.folder / name)
         self.disks[name] = disk
-        # After the first, a mirror's archive could still be a trial's. A shelf needs only one.
-        for _ in range(2 if name == "srv" else 1):
-            text("segments", "confirm", self.folder / name / "all")
+        text("segments", "confirm", self.folder / name / "all")
+
+    def check_that_relief_waits(self) -> None:
+        """A moved archive that is confirmed only once could still be a trial's."""
+        command("mirror", self.archive, "--key", self.mine.collector, "--roster", self.mine.roster, "--gateway",
+                GATEWAY, "--relieve")
+        self.check(self.issued <= self.shelved(), "an archive that is confirmed once is not filled")
+        self.check(not within(3, lambda: "here" not in states(self.gateway)), "one confirmation empties the gateway")
 
     def right(self, fault: str, job: str) -> None:
         giver = self.archive if job == "retire" else self.gateway
         if fault == "new disk":
             self.move_to_a_new_disk("nas" if job == "retire" else "srv")
+        if fault == "new disk" and job == "relieve":
+            self.check_that_relief_waits()
+            text("segments", "confirm", self.archive)
         filler = fill_for_good(giver.parent) if fault == "full" and job != "free" else None
         self.check(self.run(job), "sound work is refused")
         if job != "free":
@@ -128,11 +136,15 @@ class History:
         if filler:
             filler.unlink()
             must("sync", "-f", giver)
+        # These need only one confirmation, but a later relief needs the second.
+        if fault == "new disk" and job in ("keep days", "free"):
+            text("segments", "confirm", self.archive)
 
-    def lasting(self) -> set[str]:
+    def shelved(self) -> set[str]:
+        """What the true archive has, with its shelf."""
         shutil.copytree(self.archive, copy := self.new_folder() / "all")
         command("segments", "attach", copy, self.shelf)
-        return timeline(self.gateway)[1] | timeline(copy)[1]
+        return timeline(copy)[1]
 
     def step(self, job: str, fault: str) -> None:
         self.log.append(f"{job}, {fault}")
@@ -155,7 +167,7 @@ class History:
             self.check(not is_done, "nothing objects")
         if is_read_only:
             must("umount", self.mine.collector)
-        self.check(self.issued <= self.lasting(), "a stamp has no lasting copy")
+        self.check(self.issued <= timeline(self.gateway)[1] | self.shelved(), "a stamp has no lasting copy")
 
 
 def case(folder: Path) -> None:

@@ -80,9 +80,15 @@ class Life:
             must("umount", self.point)
         must("mount", "--bind", disk, self.point)
         self.disk = disk
-        # After the first, it could still be a trial on a copy.
-        for _ in range(2):
-            must(self.program, "segments", "confirm", self.archive)
+        must(self.program, "segments", "confirm", self.archive)
+        uploaded(self.mine, label := f"moved {len(self.log)}")
+        self.issued.add(label)
+        text("segments", "mend", self.gateway)
+        self.mirror(self.office, self.office_key)
+        self.relieve()
+        require(label in archived(self.archive), self.story("an archive that is confirmed once is not filled"))
+        require(not self.is_emptied(), self.story("what could still be a trial on a copy empties the gateway"))
+        must(self.program, "segments", "confirm", self.archive)
 
     def restore(self) -> None:
         must(self.program, "collect", backup := self.new_folder(), self.archive)

@@ -1,6 +1,6 @@
 """A relieving mirror's archive is on the root disk, where it had to be confirmed. It is copied to a new disk, which is
 mounted over it, listed in /etc/fstab and confirmed. Later the gateway's archive is lost, and begun again. One day the
-mirror's disk is not mounted, so the mirror finds the old copy.
+mirror's disk is not mounted, so the mirror finds the old copy. That happens after one confirmation, and again after two.
 
 Right (docs/archive.md, Retention): "an earlier copy of one that has moved" is refused.
 With CONTROL=1 the gateway keeps its archive.
@@ -32,6 +32,24 @@ def case(folder: Path) -> None:
         relieve()
         return within(8, lambda: "here" not in states(mine.archives[0]))
 
+    def begin_the_gateway_again() -> None:
+        if not CONTROL:
+            mine.stop(0)
+            shutil.rmtree(mine.archives[0])
+            mine.start(0)
+
+    def require_no_loss_with_the_disk_away(day: str) -> None:
+        must("umount", point)
+        a_day(mine, day)
+        said = relieve()["remarks"]
+        emptied = within(30, lambda: "here" not in states(mine.archives[0]))
+        must("mount", "--bind", disk, point)
+        later = relieve()["lacking"]
+        has = stamps_of(day, point / "archive")
+        require(not emptied and has == 100,
+                f"with its disk away the mirror remarks {said}, and the gateway gives its records up. Once the disk is "
+                f"back the archive has {has} of {day}'s 100 stamps: {later}")
+
     mine.settle()
     a_day(mine, "monday")
     until(lambda: "segments confirm" in str(relieve()["remarks"]), "the mirror to ask")
@@ -43,23 +61,16 @@ def case(folder: Path) -> None:
     must("mount", "--bind", disk, point)
     (folder / "fstab").write_text(f"LABEL=archive {point} ext4 nofail 0 2\n")
     must("mount", "--bind", folder / "fstab", "/etc/fstab")
-    # After the first, it could still be a trial.
-    for _ in range(2):
-        text("segments", "confirm", point / "archive")
-    if not CONTROL:
-        mine.stop(0)
-        shutil.rmtree(mine.archives[0])
-        mine.start(0)
+    # After the first, it could still be a trial, so no relief is owed yet.
+    text("segments", "confirm", point / "archive")
+    begin_the_gateway_again()
     a_day(mine, "tuesday")
-    until(relieved, "the relief by the new disk")
+    relieve()
+    require(stamps_of("tuesday", point / "archive") == 100, "an archive that is confirmed once is not filled")
+    require_no_loss_with_the_disk_away("wednesday")
 
-    must("umount", point)
-    a_day(mine, "wednesday")
-    said = relieve()["remarks"]
-    emptied = within(30, lambda: "here" not in states(mine.archives[0]))
-    must("mount", "--bind", disk, point)
-    later = relieve()["lacking"]
-    has = stamps_of("wednesday", point / "archive")
-    require(not emptied and has == 100,
-            f"with its disk away the mirror remarks {said}, and the gateway gives its records up. Once the disk is "
-            f"back the archive has {has} of that day's 100 stamps: {later}")
+    text("segments", "confirm", point / "archive")
+    begin_the_gateway_again()
+    a_day(mine, "thursday")
+    until(relieved, "the relief by the new disk")
+    require_no_loss_with_the_disk_away("friday")
