@@ -1,4 +1,4 @@
-"""A segment has a bad sector, and the temporary folder is smaller than that segment.
+"""A segment has a bad sector, and the temporary folder is missing, or smaller than that segment.
 
 Right: `timeline` gives the stamps of its sound rows, as it does with CONTROL=1, where that folder has room.
 """
@@ -25,6 +25,11 @@ def case(folder: Path) -> None:
     bad_sector(segment, pages_of_rows(segment)[-1])
     temporary.mkdir()
     must("mount", "-t", "tmpfs", "-o", f"size={'64m' if CONTROL else '16k'}", "tmpfs", temporary)
-    with patch.dict(os.environ, TMPDIR=str(temporary)):
-        done = command("timeline", archive)
-    require("gas " in done.stdout, f"it gives no stamp, exits {done.returncode}, and says: {done.stderr}")
+    faults = []
+    for state, place in (("small", temporary), ("missing", temporary if CONTROL else folder / "none")):
+        with patch.dict(os.environ, TMPDIR=str(place)):
+            done = command("timeline", archive)
+        print(state, done.stderr)
+        if "gas " not in done.stdout:
+            faults.append(f"exits {done.returncode} if that folder is {state}")
+    require(not faults, f"it gives no stamp, and {', and '.join(faults)}")
