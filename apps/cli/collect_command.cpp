@@ -296,10 +296,11 @@ class Collection {
 
   void take_disk(const fs::path& source, Provenance& line) {
     StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
-    line.kind = kind_of_source("disk", intake_.owner_of(disk));
+    const std::optional<DeviceId> owner = intake_.owner_of(disk);
+    line.kind = kind_of_source("disk", owner);
     try {
       intake_.take(disk, source);
-      settlement_->note_disk(disk, line);
+      settlement_->note_disk(disk, owner, line);
       if (!disk.breakage().empty()) throw BadInput(disk.breakage());
     } catch (const std::exception&) {
       require_same_history(source);
@@ -387,7 +388,7 @@ class Collection {
     Provenance& read = taken.emplace_back(taken_now(kind_of_source("device", device.device()), source));
     noting_problem(read, [&] {
       safe = intake_.take(device, source);
-      settlement_->note_disk(device, read);
+      settlement_->note_disk(device, device.device(), read);
       require_same_history(source);
     });
     read.digest = device.digest();

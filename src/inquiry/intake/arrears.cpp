@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "common/base/error.h"
 #include "common/base/text.h"
+#include "common/civil/civil.h"
 #include "inquiry/intake/readings.h"
 
 namespace meshtime::inquiry {
@@ -29,6 +31,12 @@ RangeSet journals_in(const std::vector<std::string>& words) {
   return journals;
 }
 
+MeshTime date_of(const Provenance& line) try {
+  return {parse_time(line.taken, Zone()).latest};
+} catch (const BadInput&) {
+  return {};
+}
+
 }  // namespace
 
 Arrears::Arrears(const std::vector<Provenance>& sources) {
@@ -36,13 +44,19 @@ Arrears::Arrears(const std::vector<Provenance>& sources) {
     take(*line);
     if (!tells_of_mending(*line)) continue;
     const auto next = std::find_if_not(std::next(line), sources.end(), tells_of_loss);
-    if (next == sources.end() || next->name != kAllDisks) take_unlisted_loss();
+    if (next == sources.end() || next->name != kAllDisks) take_unlisted_loss(*line);
   }
 }
 
-void Arrears::take_unlisted_loss() {
+void Arrears::take_unlisted_loss(const Provenance& mending) {
   has_unlisted_loss_ = true;
   for (const Provenance& line : lines_of_debt(archive::any_journal())) take(line);
+  for (auto& [name, gateway] : gateways_) {
+    if (!gateway.is_feeding) continue;
+    gateway.whole = {};
+    gateway.owed = std::max(gateway.owed, date_of(mending));
+    gateway.is_guessed = true;
+  }
 }
 
 Arrears::Arrears(const Archive& archive) : Arrears(archive.sources()) {
@@ -51,7 +65,12 @@ Arrears::Arrears(const Archive& archive) : Arrears(archive.sources()) {
   if (!goes_on && void_notes_.contains(sha256(bytes_of(archive.reached())))) return;
   for (const auto& [device, time] : reach_of(archive)) {
     Gateway& gateway = gateways_[kind_of_source("device", device)];
-    if (!goes_on || gateway.whole >= gateway.owed) gateway.whole = std::max(gateway.whole, time);
+    if (gateway.is_guessed && time < gateway.owed) {
+      // These notes are from before the loss, and say better how far it had got.
+      gateway.owed = time;
+    } else if (!goes_on || gateway.whole >= gateway.owed) {
+      gateway.whole = std::max(gateway.whole, time);
+    }
   }
 }
 
@@ -59,6 +78,8 @@ void Arrears::take(const Provenance& line) {
   const std::vector<std::string> words = split_text(line.kind, ' ');
   if (words[0] == "disk" || words[0] == "device") {
     take_reading(line, "disk" + line.kind.substr(words[0].size()));
+  } else if (is_a_gateway(line)) {
+    gateways_[line.name].is_feeding = true;
   } else if (line.kind == kErased) {
     erasures_.insert(line);
   } else if (tells_of_mending(line)) {
@@ -81,6 +102,7 @@ void Arrears::take(const Provenance& line) {
   } else if (words[0] == kBack || tells_of_reach(line)) {
     Gateway& gateway = gateways_[line.name];
     gateway.had = std::max(gateway.had, time_in(line));
+    gateway.is_feeding = gateway.is_feeding && time_in(line) == MeshTime{};
     gateway.whole = std::max(gateway.whole, time_in(line));
   }
 }

@@ -36,13 +36,15 @@ class Arrears {
     bool was_read_again = false;
   };
   struct Gateway {
-    MeshTime had;    ///< How far it was ever read,
-    MeshTime whole;  ///< how far since the last loss,
-    MeshTime owed;   ///< and how far before that.
+    MeshTime had;             ///< How far it was ever read,
+    MeshTime whole;           ///< how far since the last loss,
+    MeshTime owed;            ///< and how far before that.
+    bool is_feeding = false;  ///< It has added since the list last said how far it had got.
+    bool is_guessed = false;  ///< `owed` is only the date of a mending.
   };
 
   void take(const Provenance& line);
-  void take_unlisted_loss();
+  void take_unlisted_loss(const Provenance& mending);
   [[nodiscard]] std::vector<Provenance> lines_of_debt(const RangeSet& journals) const;
   void take_reading(const Provenance& line, const std::string& name);
 

@@ -17,7 +17,7 @@ class Settlement {
   /// `reading` is the line that stands for it. One at a time.
   void note_archive(const Archive& other, const Provenance& reading);
   /// Once the disk has been read, and before it frees any more. Safe from any thread.
-  void note_disk(Rows& disk, const Provenance& reading);
+  void note_disk(Rows& disk, std::optional<DeviceId> owner, const Provenance& reading);
   /// The `lines` that the sources gave, with those that say what is owed.
   [[nodiscard]] std::vector<Provenance> complete(const std::vector<Provenance>& lines) const;
 
@@ -33,9 +33,15 @@ class Settlement {
     std::optional<Arrears> arrears;  ///< If it was read in full.
   };
 
+  struct Disk {
+    std::optional<DeviceId> owner;
+    archive::Places own;     ///< What it has of its owner's journals,
+    archive::Places erased;  ///< and what its index calls erased or lost of anybody's.
+  };
+
   static Harm harm_to(const archive::Snapshot& files);
   [[nodiscard]] bool is_made_good(const Harm& harm) const;
-  [[nodiscard]] std::set<Provenance> short_readings() const;
+  [[nodiscard]] std::set<Provenance> short_readings(const archive::Places& given) const;
 
   const Archive& ours_;
   Harm harm_;
@@ -43,7 +49,7 @@ class Settlement {
   std::optional<Arrears> unharmed_;      ///< What it would be owed but for that harm.
   std::map<std::string, Other> others_;  ///< By name.
   std::mutex mutex_;
-  std::map<Provenance, archive::Places> erased_;  ///< Of journals, by the line that would tell of it.
+  std::map<Provenance, Disk> disks_;  ///< By the line that would tell of its erasure.
 };
 
 }  // namespace meshtime::inquiry
