@@ -79,6 +79,20 @@ const fs::path& prepared(const fs::path& path, const Roster& roster) {
   return path;
 }
 
+/// Mends whatever `work` finds damaged, and tries it again.
+template <class Work>
+auto despite_damage(inquiry::Archive& archive, const KeptArchive::Step& step, const Work& work) {
+  for (std::size_t mendable = archive.snapshot()->segments.size() + 1;; --mendable) {
+    try {
+      return work();
+    } catch (const archive::Damaged& damage) {
+      spdlog::error("{}, and will be mended", damage.what());
+      if (mendable == 0) throw;
+      archive.upkeep(step).mend();
+    }
+  }
+}
+
 }  // namespace
 
 KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::optional<DeviceId> owner,
@@ -93,7 +107,10 @@ KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::opt
   if (owner) lines = inquiry::lines_of_donors(archive_, *owner);
   lines.push_back(source);
   archive_.add_sources(lines);
-  holdings_.follow(archive_.snapshot());
+  despite_damage(archive_, step_, [&] {
+    archive_.add({});
+    holdings_.follow(archive_.snapshot());
+  });
 }
 
 /// Devices erase what two gateways have, so two must never speak for one archive.
@@ -249,19 +266,13 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
     if (over_quota_.contains(admitted[each]->log.device)) alarms_.sift(shares[each], host_now());
     std::ranges::move(shares[each], std::back_inserter(items));
   }
-  for (std::size_t mendable = archive_.snapshot()->segments.size() + 1;; --mendable) {
-    try {
-      drop_spare_receipts(items, archive_.store().snapshot());
-      std::vector<LogHolding> answers = add(items, batches);
-      require_same();
-      if (!claim_.empty()) heads_.keep(archive_, items);
-      return answers;
-    } catch (const archive::Damaged& damage) {
-      spdlog::error("{}, and will be mended", damage.what());
-      if (mendable == 0) throw;
-      archive_.upkeep(step_).mend();
-    }
-  }
+  return despite_damage(archive_, step_, [&] {
+    drop_spare_receipts(items, archive_.store().snapshot());
+    std::vector<LogHolding> answers = add(items, batches);
+    require_same();
+    if (!claim_.empty()) heads_.keep(archive_, items);
+    return answers;
+  });
 }
 
 void KeptArchive::keep_up(const Step& step, const std::optional<inquiry::Retention>& keep) {
