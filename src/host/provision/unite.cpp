@@ -61,6 +61,24 @@ RosterPtr with_moves(const Signer& signer, RosterPtr roster, DeviceId device,
   return roster;
 }
 
+/// When each device last had the role of gateway taken from it.
+std::map<DeviceId, TrueTime> ends_of_gateways(const Roster& roster) {
+  using namespace roster_format;
+  std::map<DeviceId, TrueTime> ends;
+  for (std::uint32_t version = kFirstVersion + 1; version <= roster.version(); ++version) {
+    Reader section(roster.section(version));
+    const Update update = read_update(section).or_throw<BadInput>();
+    if (update.change != Change::gateway && update.change != Change::role) continue;
+    const RosterPtr before = roster.at_version(version - 1);
+    const RosterPtr after = roster.at_version(version);
+    for (const DeviceId device : all_devices(*before)) {
+      if (before->entry(device).value().gateway && !after->entry(device).value().gateway)
+        ends[device] = update.effective;
+    }
+  }
+  return ends;
+}
+
 class Union {
  public:
   Union(const Signer& signer, const RosterPtr& ours, const Roster& theirs)
@@ -173,7 +191,25 @@ class Union {
         united_.roster =
             with_moves(signer_, united_.roster, here, moves_only_of(theirs_, there, *ours_before_));
     }
+    take_former_gateways(wanted);
     united_.roster = with_details(now_, ours(), wanted);
+  }
+
+  /// Readers go by this line of versions for whose archives they await, and up to when.
+  void take_former_gateways(const std::map<DeviceId, Details>& wanted) {
+    const std::map<DeviceId, TrueTime> said = ends_of_gateways(theirs_);
+    const std::map<DeviceId, TrueTime> held = ends_of_gateways(ours());
+    for (const auto& [there, here, before] : numbers_) {
+      if (!said.contains(there)) continue;
+      const RosterEntry entry = details_of(ours(), here).entry;
+      const bool is_known = held.contains(here) && held.at(here) >= said.at(there);
+      if (is_known || entry.vehicle || entry.revoked ||
+          (wanted.contains(here) ? wanted.at(here).entry : entry).gateway)
+        continue;
+      const RosterAuthority then = signer_(said.at(there));
+      if (!entry.gateway) united_.roster = then.set_gateways(ours(), {&here, 1}, true);
+      united_.roster = then.set_gateways(ours(), {&here, 1}, false);
+    }
   }
 
   [[nodiscard]] bool was_moved(const Roster& branch, DeviceId device, const Details& base) const {
@@ -255,7 +291,7 @@ class Union {
 
   void end_keys() {
     std::map<TrueTime, std::vector<DeviceId>> revoked;
-    std::vector<DeviceId> withdrawn;
+    std::map<TrueTime, std::vector<DeviceId>> withdrawn;
     std::map<std::optional<TrueTime>, std::vector<DeviceId>> old_keys;
     std::vector<DeviceId> retired;
     for (const auto& [there, here, before] : numbers_) {
@@ -265,16 +301,18 @@ class Union {
       if (const KeyTerm& newest = said.front(); newest.ended && newest.revoked) {
         if (!ours().keys(here).front().revoked) revoked[*newest.ended].push_back(here);
       } else if (newest.ended) {
-        if (!live.empty()) withdrawn.push_back(here);
+        if (!live.empty()) withdrawn[*newest.ended].push_back(here);
       } else if (live.size() > 1 && std::ranges::any_of(said, ends_the_older)) {
         old_keys[std::ranges::find_if(said, ends_the_older)->ended].push_back(here);
         retired.push_back(here);
       }
     }
     for (const auto& [since, devices] : old_keys) united_.roster = signer_(since).retire(ours(), devices);
-    united_.roster = now_.withdraw(ours(), withdrawn);
     note("ends the old key of", retired);
-    note("retires", withdrawn);
+    for (const auto& [since, devices] : withdrawn) {
+      united_.roster = signer_(since).withdraw(ours(), devices);
+      note("retires", devices);
+    }
     for (const auto& [since, devices] : revoked) {
       united_.roster = signer_(since).revoke(ours(), devices);
       note("revokes", devices);

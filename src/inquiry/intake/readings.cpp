@@ -125,7 +125,10 @@ MeshTime end_of_service(DeviceId gateway, const Roster& roster) {
     if (const RosterPtr before = roster.at_version(version - 1); !before || !serves(*before)) continue;
     Reader in(roster.section(version));
     const roster_format::Update update = roster_format::read_update(in).value;
-    return {update.signed_at.value_or(update.effective).ns};
+    // A revocation may reach back over its service. Only a merge backdates the rest, to when a branch signed
+    // it.
+    const bool is_revocation = update.change == roster_format::Change::revoke;
+    return {(is_revocation ? update.signed_at.value_or(update.effective) : update.effective).ns};
   }
   return kAllTime.latest;
 }
