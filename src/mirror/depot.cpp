@@ -254,6 +254,7 @@ void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_
     reading.look_at = host_now() + kSaveEvery;
   }
   require_same(*archive_.snapshot());
+  take_shortfall(haul, reading);
 
   archive::Cursor& cursor = is_for_a_gap ? reading.due.front().after : reading.cursor;
   const archive::Cursor after = std::exchange(cursor, haul.cursor);
@@ -274,6 +275,21 @@ void Depot::take(Haul& haul, const PublicKey& sender, Reading& reading, bool is_
   }
   if (reading.due.empty() && !reading.is_spoilt) reading.problem.clear();
   note(reading, is_for_a_gap ? MeshTime{} : haul.reached);
+}
+
+/// It is listed before the cursor or the notes pass what it bears on.
+void Depot::take_shortfall(const Haul& haul, Reading& reading) {
+  if (!haul.shortfall) return;
+  const bool passes_a_loss = haul.skips && haul.shortfall->owed > MeshTime{};
+  if (!passes_a_loss && (!haul.at_end || haul.shortfall == reading.shortfall)) return;
+  std::unique_lock lock(mutex_);
+  const MeshTime reached =
+      progress_.reached.contains(reading.gateway) ? progress_.reached[reading.gateway] : MeshTime{};
+  lock.unlock();
+  const std::vector<inquiry::Provenance> lines = inquiry::Arrears::lines_of_shortfall(
+      archive_.sources(), reading.gateway, *haul.shortfall, reached, passes_a_loss);
+  if (!lines.empty()) archive_.add_sources(lines);
+  reading.shortfall = haul.shortfall;
 }
 
 void Depot::note(Reading& reading, MeshTime reached) {

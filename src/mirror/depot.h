@@ -36,6 +36,7 @@ class Depot {
     HostTime look_at;  ///< For those again.
     bool has_skipped = false;
     MeshTime reached;
+    std::optional<inquiry::Shortfall> shortfall;  ///< As last listed.
 
     /// Empty if the archive has all that the gateway has had.
     [[nodiscard]] std::string trouble() const;
@@ -87,6 +88,7 @@ class Depot {
 
   void follow_roster();
   void take_packs(Haul& haul, DeviceId gateway, bool may_be_old);
+  void take_shortfall(const Haul& haul, Reading& reading);
   void note(Reading& reading, MeshTime reached);
   void save();
   /// Throws unless it has only grown since the start.

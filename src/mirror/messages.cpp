@@ -13,6 +13,7 @@ constexpr unsigned kSkips = 2;
 constexpr unsigned kDatesRetired = 4;
 constexpr unsigned kHasTries = 8;
 constexpr unsigned kKnowsKeepers = 16;
+constexpr unsigned kTellsShortfall = 32;
 constexpr unsigned kWaits = 1;
 constexpr unsigned kRelieves = 2;
 constexpr unsigned kHoldsRetired = 4;
@@ -95,10 +96,10 @@ Ask decode_ask(ByteView bytes) {
 }
 
 Bytes encode(const Haul& haul) {
-  Writer out =
-      start(haul.cursor, (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) |
-                             (haul.retired_until ? kDatesRetired : 0) | (haul.tries.empty() ? 0 : kHasTries) |
-                             (haul.knows_keepers ? kKnowsKeepers : 0));
+  Writer out = start(haul.cursor,
+                     (haul.at_end ? kAtEnd : 0) | (haul.skips ? kSkips : 0) |
+                         (haul.retired_until ? kDatesRetired : 0) | (haul.tries.empty() ? 0 : kHasTries) |
+                         (haul.knows_keepers ? kKnowsKeepers : 0) | (haul.shortfall ? kTellsShortfall : 0));
   out.natural(haul.reached.ns);
   for (const ByteView field :
        {bytes_of(haul.refusal), bytes_of(haul.problem), bytes_of(haul.addresses), ByteView(haul.roster)})
@@ -112,6 +113,11 @@ Bytes encode(const Haul& haul) {
   }
   if (haul.retired_until) out.natural(haul.retired_until->ns);
   if (!haul.tries.empty()) out.sized(haul.tries);
+  if (haul.shortfall) {
+    out.natural(haul.shortfall->begun.ns);
+    out.natural(haul.shortfall->owed.ns);
+    archive::write_ranges(out, haul.shortfall->journals);
+  }
   return out.take();
 }
 
@@ -139,6 +145,8 @@ Haul decode_haul(ByteView bytes) {
   }
   if ((flags & kDatesRetired) != 0) haul.retired_until = {in.natural(INT64_MAX)};
   if ((flags & kHasTries) != 0) std::ranges::copy(in.sized(), std::back_inserter(haul.tries));
+  if ((flags & kTellsShortfall) != 0)
+    haul.shortfall = {{in.natural(INT64_MAX / 2)}, {in.natural(INT64_MAX / 2)}, archive::read_ranges(in)};
   require_sound(in);
   return haul;
 }

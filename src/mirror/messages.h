@@ -4,6 +4,7 @@
 #include "archive/keeper.h"
 #include "archive/segment.h"
 #include "common/base/time.h"
+#include "inquiry/intake/arrears.h"
 
 namespace meshtime::mirror {
 
@@ -49,8 +50,9 @@ struct Haul {
   archive::Places retired;  ///< All, if that is new and it skips or ends. In a relief, those of one segment.
   /// With all of those: none of their stamps is later. Version 0.5 did not say.
   std::optional<MeshTime> retired_until;
-  Bytes tries;                ///< For `inquiry::read_tries`, if they were wanted.
-  bool knows_keepers = true;  ///< It goes by `archive::Keepers`. Earlier versions did not.
+  Bytes tries;                                  ///< For `inquiry::read_tries`, if they were wanted.
+  bool knows_keepers = true;                    ///< It goes by `archive::Keepers`. Earlier versions did not.
+  std::optional<inquiry::Shortfall> shortfall;  ///< In news that skips or ends. Version 0.7 did not say.
 };
 
 Bytes encode(const Ask& ask);

@@ -6,6 +6,7 @@
 #include <list>
 #include <thread>
 
+#include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/address_list.h"
 #include "host/os/host_clock.h"
@@ -14,6 +15,7 @@
 #include "inquiry/intake/readings.h"
 #include "inquiry/intake/remains.h"
 #include "inquiry/intake/retirement.h"
+#include "inquiry/intake/sources_file.h"
 #include "mirror/cargo.h"
 #include "mirror/channel.h"
 #include "mirror/relief.h"
@@ -124,6 +126,16 @@ class Session {
     return {.at_end = true, .problem = std::string("cannot be relieved: ") + error.what()};
   }
 
+  void follow_sources() try {
+    const auto mark = archive::FileMark::of(outlet_.archive / inquiry::kSourcesFile);
+    if (mark == sources_mark_) return;
+    archive_->refresh();
+    shortfall_ = inquiry::Arrears(*archive_).shortfall_of(device_.device);
+    sources_mark_ = mark;
+  } catch (const BadInput&) {
+    shortfall_.reset();  // A list that cannot be read must not stop the news.
+  }
+
   Haul answer(const Ask& ask) {
     // A question with no roster is only for that.
     const bool is_for_news = ask.roster_version > 0 && !ask.relieves;
@@ -133,6 +145,7 @@ class Session {
     for (const HostTime until = host_now() + kLongestWait;
          ask.waits && archive_->snapshot()->cursor() == ask.after && host_now() < until; archive_->refresh())
       std::this_thread::sleep_for(kLookEvery);
+    follow_sources();
     require_collector();
     Haul haul = ask.relieves ? relieve(ask) : load(*archive_, ask.after, ask.wants_tries);
     if (const archive::SnapshotPtr now = archive_->snapshot();
@@ -141,6 +154,7 @@ class Session {
       haul.retired = inquiry::retired_places(*now);
       haul.retired_until = inquiry::end_of_retired(*now);
     }
+    if (is_for_news && (haul.at_end || haul.skips)) haul.shortfall = shortfall_;
     if (haul.cursor.count == archive_->snapshot()->count())
       haul.reached = inquiry::reach_of(*archive_)[device_.device];
     // Even a shorter one, as only the mirror can tell whether that is of another history.
@@ -163,6 +177,8 @@ class Session {
   RosterPtr roster_;  ///< The newest of those.
   std::unique_ptr<inquiry::Archive> archive_;
   RangeSet retired_;  ///< As last told.
+  archive::FileMark sources_mark_;
+  std::optional<inquiry::Shortfall> shortfall_;  ///< By that list.
   Digest sent_head_{};
   Relief relief_;
   std::string addresses_;  ///< As last sent.

@@ -13,6 +13,8 @@ namespace {
 constexpr std::string_view kOwed = "owed";
 /// Another archive has made up for a disk, or for a gateway up to the time that follows.
 constexpr std::string_view kBack = "back";
+/// What a gateway has told a mirror: when its archive was begun, and how far that is owed.
+constexpr std::string_view kBegun = "begun";
 constexpr const char* kErased = "erased";
 constexpr const char* kAllDisks = "every disk so far";
 
@@ -31,8 +33,21 @@ RangeSet journals_in(const std::vector<std::string>& words) {
   return journals;
 }
 
-MeshTime date_of(const Provenance& line) try {
-  return {parse_time(line.taken, Zone()).latest};
+std::string kind_of_debt(const RangeSet& journals) {
+  std::string kind(kOwed);
+  for (const auto& [first, end] : journals.ranges()) kind += fmt::format(" {} {}", first, end);
+  return kind;
+}
+
+/// A disk's further files have lines of their own, with no number.
+bool is_of_the_same_disk(const Provenance& before, const Provenance& line) {
+  using std::filesystem::path;
+  return line.kind == "disk" && before.kind.starts_with("disk") && line.name != before.name &&
+         path(line.name).parent_path() == path(before.name).parent_path();
+}
+
+MeshTime date_of(const std::string& taken) try {
+  return {parse_time(taken, Zone()).latest};
 } catch (const BadInput&) {
   return {};
 }
@@ -41,7 +56,7 @@ MeshTime date_of(const Provenance& line) try {
 
 Arrears::Arrears(const std::vector<Provenance>& sources) {
   for (auto line = sources.begin(); line != sources.end(); ++line) {
-    take(*line);
+    if (line == sources.begin() || !is_of_the_same_disk(*std::prev(line), *line)) take(*line);
     if (!tells_of_mending(*line)) continue;
     const auto next = std::find_if_not(std::next(line), sources.end(), tells_of_loss);
     if (next == sources.end() || next->name != kAllDisks) take_unlisted_loss(*line);
@@ -54,7 +69,7 @@ void Arrears::take_unlisted_loss(const Provenance& mending) {
   for (auto& [name, gateway] : gateways_) {
     if (!gateway.is_feeding) continue;
     gateway.whole = {};
-    gateway.owed = std::max(gateway.owed, date_of(mending));
+    gateway.owed = std::max(gateway.owed, date_of(mending.taken));
     gateway.is_guessed = true;
   }
 }
@@ -63,14 +78,22 @@ Arrears::Arrears(const Archive& archive) : Arrears(archive.sources()) {
   // A gateway goes on from where it was, whereas a mirror reads all again, and only then has new notes.
   const bool goes_on = exists(archive.path() / kGatewayFile);
   if (!goes_on && void_notes_.contains(sha256(bytes_of(archive.reached())))) return;
-  for (const auto& [device, time] : reach_of(archive)) {
-    Gateway& gateway = gateways_[kind_of_source("device", device)];
-    if (gateway.is_guessed && time < gateway.owed) {
-      // These notes are from before the loss, and say better how far it had got.
-      gateway.owed = time;
-    } else if (!goes_on || gateway.whole >= gateway.owed) {
-      gateway.whole = std::max(gateway.whole, time);
-    }
+  for (const auto& [device, time] : reach_of(archive))
+    gateways_[kind_of_source("device", device)].take_note(time, goes_on);
+}
+
+MeshTime Arrears::Gateway::keeps_from() const {
+  return told ? std::max(told->owed, told->begun > first_begun ? told->begun : MeshTime{}) : MeshTime{};
+}
+
+void Arrears::Gateway::take_note(MeshTime time, bool goes_on) {
+  if (is_guessed && time < owed) {
+    // It is from before the loss, and says better how far it had got.
+    owed = time;
+  } else if (whole >= (goes_on ? owed : std::min(owed, keeps_from()))) {
+    whole = std::max(whole, time);
+  } else if (!goes_on && time >= owed) {
+    owed = std::min(owed, keeps_from());
   }
 }
 
@@ -79,7 +102,14 @@ void Arrears::take(const Provenance& line) {
   if (words[0] == "disk" || words[0] == "device") {
     take_reading(line, "disk" + line.kind.substr(words[0].size()));
   } else if (is_a_gateway(line)) {
-    gateways_[line.name].is_feeding = true;
+    Gateway& gateway = gateways_[line.name];
+    gateway.is_feeding = true;
+    gateway.first_start = std::min(gateway.first_start.value_or(line.taken), line.taken);
+  } else if (words[0] == kBegun && words.size() == 3) {
+    Gateway& gateway = gateways_[line.name];
+    const MeshTime begun{parse_number<Nanos>(words[1]).value_or(0)};
+    if (begun > MeshTime{}) gateway.first_begun = std::min(gateway.first_begun, begun);
+    gateway.told = {begun, time_in(line)};
   } else if (line.kind == kErased) {
     erasures_.insert(line);
   } else if (tells_of_mending(line)) {
@@ -143,6 +173,36 @@ std::optional<Interval<MeshTime>> Arrears::of_journal(DeviceId device) const {
   return when;
 }
 
+Shortfall Arrears::shortfall_of(DeviceId gateway) const {
+  const auto own = gateways_.find(kind_of_source("device", gateway));
+  if (own == gateways_.end()) return {};
+  const Gateway& its = own->second;
+  const MeshTime begun = its.first_start ? std::max(date_of(*its.first_start), MeshTime{}) : MeshTime{};
+  return its.whole < its.owed ? Shortfall{begun, its.owed, journals_} : Shortfall{begun};
+}
+
+std::vector<Provenance> Arrears::lines_of_shortfall(const std::vector<Provenance>& sources, DeviceId gateway,
+                                                    const Shortfall& told, MeshTime reached,
+                                                    bool passed_over) {
+  Arrears before(sources);
+  const std::string name = kind_of_source("device", gateway);
+  Gateway& its = before.gateways_[name];
+  if (reached > MeshTime{}) its.take_note(reached, false);
+  std::vector<Provenance> lines;
+  if (passed_over && its.whole < told.owed &&
+      (its.owed < told.owed || !(told.journals - before.journals_).empty())) {
+    lines = {taken_now(kind_of_debt(told.journals), kAllDisks), line_with(kOwed, told.owed, name)};
+    if (its.whole > MeshTime{}) lines.push_back(line_with(kBack, its.whole, name));
+    // It has lost nothing itself.
+    for (const auto& [disk, state] : before.disks_) {
+      if (state.owed == 0) lines.push_back(taken_now(std::string(kBack), disk));
+    }
+  }
+  if (its.told != Shortfall{told.begun, told.owed})
+    lines.push_back(line_with(fmt::format("{} {}", kBegun, told.begun.ns), told.owed, name));
+  return lines;
+}
+
 std::vector<Provenance> Arrears::lines_of_loss(const std::vector<Provenance>& sources,
                                                const std::map<DeviceId, MeshTime>& noted,
                                                const RangeSet& journals) {
@@ -153,9 +213,7 @@ std::vector<Provenance> Arrears::lines_of_loss(const std::vector<Provenance>& so
 }
 
 std::vector<Provenance> Arrears::lines_of_debt(const RangeSet& journals) const {
-  std::string kind(kOwed);
-  for (const auto& [first, end] : journals.ranges()) kind += fmt::format(" {} {}", first, end);
-  std::vector lines{taken_now(kind, kAllDisks)};
+  std::vector lines{taken_now(kind_of_debt(journals), kAllDisks)};
   for (const auto& [name, gateway] : gateways_) {
     if (gateway.had > MeshTime{}) lines.push_back(line_with(kOwed, gateway.had, name));
   }

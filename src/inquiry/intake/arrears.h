@@ -6,6 +6,15 @@
 
 namespace meshtime::inquiry {
 
+/// What a gateway tells a mirror of the past that its archive lacks.
+struct Shortfall {
+  MeshTime begun;     ///< By its host's date. A later one than before is another archive's.
+  MeshTime owed;      ///< Up to then, it may have lost something
+  RangeSet journals;  ///< of these devices' journals.
+
+  friend bool operator==(const Shortfall&, const Shortfall&) = default;
+};
+
 class Arrears {
  public:
   explicit Arrears(const Archive& archive);
@@ -18,6 +27,12 @@ class Arrears {
   /// In which the device may have logged something that the archive had, and lacks. Absent if there is none.
   [[nodiscard]] std::optional<Interval<MeshTime>> of_journal(DeviceId device) const;
 
+  /// Of a gateway's own archive.
+  [[nodiscard]] Shortfall shortfall_of(DeviceId gateway) const;
+  /// For a mirror that had `reached` that time of a gateway, and may have been `passed_over` what that lost.
+  static std::vector<Provenance> lines_of_shortfall(const std::vector<Provenance>& sources, DeviceId gateway,
+                                                    const Shortfall& told, MeshTime reached,
+                                                    bool passed_over);
   /// For a loss that may have cost the `journals` of those devices. `noted` is how far its notes go.
   static std::vector<Provenance> lines_of_loss(const std::vector<Provenance>& sources,
                                                const std::map<DeviceId, MeshTime>& noted,
@@ -36,11 +51,19 @@ class Arrears {
     bool was_read_again = false;
   };
   struct Gateway {
-    MeshTime had;             ///< How far it was ever read,
-    MeshTime whole;           ///< how far since the last loss,
-    MeshTime owed;            ///< and how far before that.
-    bool is_feeding = false;  ///< It has added since the list last said how far it had got.
-    bool is_guessed = false;  ///< `owed` is only the date of a mending.
+    MeshTime had;                              ///< How far it was ever read,
+    MeshTime whole;                            ///< how far since the last loss,
+    MeshTime owed;                             ///< and how far before that.
+    bool is_feeding = false;                   ///< It has added since the list last said how far it had got.
+    bool is_guessed = false;                   ///< `owed` is only the date of a mending.
+    std::optional<std::string> first_start;    ///< The date of its earliest line of kind `gateway`.
+    std::optional<Shortfall> told;             ///< As a mirror last heard it,
+    MeshTime first_begun = MeshTime::never();  ///< and the earliest archive that it has heard of.
+
+    /// Reading it again brings back nothing from before this.
+    [[nodiscard]] MeshTime keeps_from() const;
+    /// It has been read from its beginning up to that time, or `goes_on` from where it was.
+    void take_note(MeshTime time, bool goes_on);
   };
 
   void take(const Provenance& line);

@@ -228,10 +228,13 @@ void drop_shelved(const Archive& archive, std::vector<archive::Items>& packs) {
   });
 }
 
-archive::Places lacking(const Archive& archive, archive::Places places) {
+archive::Places lacking(const Archive& archive, archive::Places places, RetiredAre retired) {
   archive::Holdings holdings;
   holdings.follow(archive.snapshot());
-  for (auto& [log, seqs] : places) seqs = seqs - holdings.holding(log).held;
+  for (auto& [log, seqs] : places) {
+    const LogHolding its = holdings.holding(log);
+    seqs = seqs - (retired == RetiredAre::held ? its.held : its.held - its.retired);
+  }
   std::erase_if(places, [](const auto& each) { return each.second.empty(); });
   return places;
 }

@@ -40,7 +40,9 @@ archive::Places retired_places(const archive::Snapshot& files);
 bool outlasts_retiring(const Entry& entry);
 /// Drops those of a source's packs that the archive has retired, and can read back from where they went.
 void drop_shelved(const Archive& archive, std::vector<archive::Items>& packs);
-/// By its lists, retired ones included. Nothing may be given up on that: see archive/proof.h.
-[[nodiscard]] archive::Places lacking(const Archive& archive, archive::Places places);
+enum class RetiredAre : std::uint8_t { held, lacking };
+/// By its lists. Nothing may be given up on that: see archive/proof.h.
+[[nodiscard]] archive::Places lacking(const Archive& archive, archive::Places places,
+                                      RetiredAre retired = RetiredAre::held);
 
 }  // namespace meshtime::inquiry

@@ -52,8 +52,10 @@ Settlement::Harm Settlement::harm_to(const archive::Snapshot& files) {
     for (const DeviceId device : health.harmed) harm.journals.add({device, Seq{device} + 1});
     ++harm.segments;
     segment->add_entries_to(places);
+    if (!segment->is_retired()) segment->add_entries_to(harm.unretired);
     is_listed = is_listed && !segment->health().bad_list;
   }
+  std::erase_if(harm.unretired, [](const auto& each) { return each.first.stream == Stream::stamps; });
   if (is_listed) harm.places = std::move(places);
   return harm;
 }
@@ -103,12 +105,10 @@ std::set<Provenance> Settlement::short_readings(const archive::Places& given) co
   }
   std::set<Provenance> lines;
   if (all.empty()) return lines;
-  archive::Places lacked = lacking(ours_, std::move(all));
-  if (lacked.empty()) return lines;
-  archive::Places retired = retired_places(*ours_.snapshot());
-  const auto is_lacked = [&](const auto& each) {
-    return !((each.second & lacked[each.first]) - retired[each.first]).empty();
-  };
+  // What it has lost may have repeated the accusations of a retired segment.
+  archive::Places lacked =
+      lacking(ours_, std::move(all), Arrears(ours_).empty() ? RetiredAre::held : RetiredAre::lacking);
+  const auto is_lacked = [&](const auto& each) { return !(each.second & lacked[each.first]).empty(); };
   for (const auto& [line, places] : gone) {
     if (std::ranges::any_of(places, is_lacked)) lines.insert(line);
   }
@@ -141,7 +141,8 @@ std::vector<Provenance> Settlement::complete(const std::vector<Provenance>& line
   }
   if (others_.empty() && !unharmed_) return all;
   parts.emplace_back(ours_);
-  if (unharmed_ && std::ranges::count_if(joint, tells_of_mending) == mendings_ && is_made_good(harm_))
+  if (unharmed_ && std::ranges::count_if(joint, tells_of_mending) == mendings_ && is_made_good(harm_) &&
+      lacking(ours_, harm_.unretired, RetiredAre::lacking).empty())
     parts.push_back(*unharmed_);
   std::set<Provenance> listed(joint.begin(), joint.end());
   std::ranges::copy_if(all, std::back_inserter(joint),

@@ -25,6 +25,7 @@ class Settlement {
   struct Harm {
     RangeSet journals;                      ///< Whose it may have cost. Empty if there is no damage.
     std::optional<archive::Places> places;  ///< Of every entry in the damaged files, if their lists tell.
+    archive::Places unretired;  ///< Those of journals that it had not shelved. They may repeat retired ones.
     std::ptrdiff_t segments = 0;
   };
   struct Other {
