@@ -1,7 +1,7 @@
 """A device whose counter jumps is flagged. Behind a fall, it then makes a stamp that is 10 s early."""
 
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from rig import Bridge, status, until
@@ -10,13 +10,15 @@ from rig.hosts import Guests, misses_by
 SIZE, SENSOR = 7, 6
 
 
-def false_stamp(folder: Path, gateways: Collection[int] = ()) -> tuple[Guests, str]:
+def false_stamp(folder: Path, gateways: Collection[int] = (),
+                beforehand: Callable[[Guests], None] = lambda mine: None) -> tuple[Guests, str]:
     """Gives the stopped mine, and the id of `all clear.record`, which truly came 5 s after `gas.record`."""
     mine = Guests(folder, SIZE, reach=6, anchors=range(3), gateways=gateways)
     mine.survey()
     with Bridge(mine.devices[0]), Bridge(mine.devices[1]), Bridge(mine.devices[2]):
         mine.await_anchor()
         time.sleep(30)
+        beforehand(mine)
         lost = 0
         while "bad_clock" not in str(status(mine.devices[3], "neighbours")):
             assert lost < 10**9, "it is not flagged"
