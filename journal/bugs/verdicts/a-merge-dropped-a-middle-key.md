@@ -8,6 +8,6 @@ Found by a tester (a model), on real daemons.
 
 **Fix.** It first signs again each key that began and ended on the other branch, with both dates.
 
-**What is left.** That stops where this branch has given the device a key of its own.
+**Since then.** That stopped where this branch had given the device a key of its own, or the other had revoked it. If this one has only rotated the old unit's key, that key now ends when the new unit began. The first try ended any key of this branch's, which would shut out a new unit of its own. Where both have replaced the unit, both keys still stay live. A revocation covers all of a device's keys, so those before it are signed again too.
 
-**Tests.** `fleet/merge_hides_the_end_of_a_rotated_gateway.py` and `Merge.KeepsKeysThatBeganAndEndedOnTheOtherBranch`.
+**Tests.** `fleet/merge_hides_the_end_of_a_rotated_gateway.py` and `Merge.KeepsKeysThatBeganAndEndedOnTheOtherBranch`, and `Merge.ShowsANewUnit...`.

@@ -79,6 +79,11 @@ std::map<DeviceId, TrueTime> ends_of_gateways(const Roster& roster) {
   return ends;
 }
 
+/// If it were signed again. Not if the device ends revoked, which covers all its keys.
+bool would_lose_its_revocation(const KeyTerm& term, const std::vector<KeyTerm>& all) {
+  return term.revoked && !all.back().revoked;
+}
+
 class Union {
  public:
   Union(const Signer& signer, const RosterPtr& ours, const Roster& theirs)
@@ -93,6 +98,7 @@ class Union {
     enrol();
     take_details();
     take_links();
+    take_new_units();
     while (take_ended_keys()) {
     }
     // A device has at most two live keys.
@@ -244,6 +250,33 @@ class Union {
     if (!lists.empty()) united_.taken.push_back(fmt::format("surveys the links of {} devices", lists.size()));
   }
 
+  /// Where this branch has only rotated the key of a unit that theirs has replaced, that key ends with its
+  /// unit.
+  void take_new_units() {
+    const auto has_had = [&](const Roster& roster, DeviceId device, const KeyTerm& term) {
+      return device < roster.size() && std::ranges::count(roster.keys(device), term.key, &KeyTerm::key) > 0;
+    };
+    for (const auto& [there, here, before] : numbers_) {
+      const std::vector<KeyTerm> said = own_keys(theirs_, there);
+      const std::vector<KeyTerm> held = own_keys(ours(), here);
+      const auto first_new_unit = [&, &before = before](const std::vector<KeyTerm>& keys) {
+        const auto old = std::ranges::adjacent_find(keys, [&](const KeyTerm& last, const KeyTerm& next) {
+          return next.began && next.began == last.ended && !has_had(*base_, before, next);
+        });
+        return old == keys.end() ? nullptr : &old[1];
+      };
+      const KeyTerm* unit = first_new_unit(said);
+      if (unit == nullptr || held.back().ended || has_had(theirs_, there, held.back()) ||
+          first_new_unit(held) != nullptr || has_had(ours(), here, *unit) || ours().holder(unit->key) ||
+          would_lose_its_revocation(*unit, said))
+        continue;
+      if (live_keys(ours(), here).size() > 1) united_.roster = now_.retire(ours(), {&here, 1});
+      const RosterAuthority then = signer_(unit->began);
+      united_.roster = then.retire(*then.rotate(ours(), {{{here, unit->key}}}), {&here, 1});
+      note("replaces the unit of", {&here, 1});
+    }
+  }
+
   /// Takes one step towards each key that both began and ended on their branch. False if none is left.
   bool take_ended_keys() {
     std::map<std::optional<TrueTime>, std::vector<NewKey>> keys;
@@ -252,7 +285,7 @@ class Union {
       const std::vector<KeyTerm> said = own_keys(theirs_, there);
       const std::vector<PublicKey> live = live_keys(ours(), here);
       const auto oldest = live.empty() ? said.end() : std::ranges::find(said, live[0], &KeyTerm::key);
-      if (said.end() - oldest < 2 || !oldest->ended || oldest->revoked) continue;
+      if (said.end() - oldest < 2 || !oldest->ended || would_lose_its_revocation(*oldest, said)) continue;
       const KeyTerm& next = oldest[1];
       if (!next.ended) continue;
       if (live.back() == next.key)

@@ -302,6 +302,49 @@ TEST(Merge, KeepsKeysThatBeganAndEndedOnTheOtherBranch) {
   }
 }
 
+// Readers know a new unit by a key that ends just as the next begins.
+TEST(Merge, ShowsANewUnitThoughThisBranchHasRotatedItsKey) {
+  const TestMine mine(4);
+  const RosterAuthority earlier(mine.authority, kNoon - 9 * kMinute);
+  const RosterAuthority later(mine.authority, kNoon - 5 * kMinute);
+  const RosterPtr rotated = earlier.rotate(*mine.roster, {{{1, test_key(41).public_key}}});
+  const RosterPtr replaced =
+      later.retire(*later.rotate(*mine.roster, {{{1, test_key(42).public_key}}}), {{1}});
+  const auto shows_it = [](const RosterPtr& roster) {
+    const std::vector<KeyTerm> keys = roster->keys(1);
+    const auto is_a_new_unit = [](const KeyTerm& next, const KeyTerm& last) {
+      return next.began == last.ended;
+    };
+    return std::ranges::adjacent_find(keys, is_a_new_unit) != keys.end();
+  };
+  ASSERT_TRUE(shows_it(merged(mine.authority, replaced, rotated)));
+  EXPECT_TRUE(shows_it(merged(mine.authority, rotated, replaced))) << "the merge hides the new unit";
+  EXPECT_FALSE(merged(mine.authority, rotated, replaced)->keys(1).at(0).ended);
+  const RosterPtr rotated_again = RosterAuthority(mine.authority, kNoon - kMinute)
+                                      .retire(*RosterAuthority(mine.authority, kNoon - 2 * kMinute)
+                                                   .rotate(*replaced, {{{1, test_key(43).public_key}}}),
+                                              {{1}});
+  EXPECT_TRUE(shows_it(merged(mine.authority, rotated, rotated_again)));
+  // Either of two new units may be the one in service.
+  const auto both = merged(mine.authority, earlier.retire(*rotated, {{1}}), replaced)->keys(1);
+  EXPECT_FALSE(both.at(0).ended || both.at(1).ended);
+}
+
+TEST(Merge, ShowsANewUnitThatWasThenRevoked) {
+  const TestMine mine(4);
+  const RosterAuthority earlier(mine.authority, kNoon - 9 * kMinute);
+  const RosterAuthority later(mine.authority, kNoon - 5 * kMinute);
+  const RosterPtr theirs = later.revoke(
+      *earlier.retire(*earlier.rotate(*mine.roster, {{{1, test_key(42).public_key}}}), {{1}}), {{1}});
+  const auto keys = merged(mine.authority, later.rename(*mine.roster, {{3, "pump"}}), theirs)->keys(1);
+  ASSERT_EQ(keys.size(), 2U);
+  for (std::size_t each = 0; each < keys.size(); ++each) {
+    EXPECT_EQ(keys[each].began, theirs->keys(1).at(each).began);
+    EXPECT_EQ(keys[each].ended, theirs->keys(1).at(each).ended);
+    EXPECT_EQ(keys[each].revoked, theirs->keys(1).at(each).revoked);
+  }
+}
+
 TEST(Merge, KeepsTheDateOnWhichADeviceWasAdmitted) {
   const TestMine mine(4);
   RosterEntry entry = mine.roster->entry(1).value();
