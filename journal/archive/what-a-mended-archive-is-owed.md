@@ -26,7 +26,7 @@ A disk is owed whole, and a gateway up to how far it had been read. Where a segm
 
 Lists are merged when one archive collects another, and that goes wrong both ways. A backup would inherit a debt for what it holds, and a gateway's own archive would pay its debt by saying how far it has got. So `collect` works out what each side has whole, and adds lines until the joint list says that.
 
-A mirror reads its gateways again after a loss, so it owes nothing for long. Nothing says when it has caught up, so `events` on a mirror goes on telling of the loss.
+A mirror reads its gateways again after a loss, so it owes nothing for long that they still have. Nothing says when it has caught up, so `events` on a mirror goes on telling of the loss.
 
 ## What counts as payment
 
@@ -39,4 +39,15 @@ The first version took the act of reading for payment, and judged each source by
 | Delete a mirror's notes at a loss | They also say how far its gateways had got, which other findings need |
 | Compare the backup's cursor with the counts of the lost file | A loss is listed with no counts, and merged lists have several archives' |
 
-An archive that was mended by an earlier command has lost that list, so only a backup with its latest readings, or the sources, can pay. A disk that was wiped does not know what it had, and its reading pays.
+An archive that was mended by an earlier command has lost that list, so only a backup with its latest readings, or the sources, can pay.
+
+## A source that is no longer the same
+
+A wiped disk, an old image and a gateway's new archive do not know what they once gave, and each paid a debt. So the archive's list now remembers it: the places of each disk's own journals, and when each gateway's archive was begun. That costs a line for each start of a device at each visit that finds it longer.
+
+| option, rejected by reasoning | against it |
+| --- | --- |
+| A disk that has ever lacked its earlier journals pays nothing | The old image and the new disk together would never pay, nor two devices that had one number |
+| List the copies on each disk too | Ten times the lines. A disk's own journal of that time is nearly always in the same lost file |
+| Know a new archive by a cursor that it does not know | A whole restore has other cursors too. It keeps its first line, and so its date |
+| A mirror takes over each debt that goes past its last note | One that had followed all along would owe a few seconds for ever. It does so only if its reading skips something |

@@ -7,7 +7,9 @@
 #include "device/roster/builder.h"
 #include "host/provision/keys.h"
 #include "inquiry/custody/excerpt.h"
+#include "inquiry/intake/readings.h"
 #include "inquiry/judge/chain.h"
+#include "inquiry/judge/lost_flags.h"
 #include "inquiry/notes/note_book.h"
 #include "inquiry/timeline/events.h"
 #include "inquiry/trace/trace.h"
@@ -328,6 +330,35 @@ TEST_F(Tampering, DISABLED_ALiarCastsNoDoubtThoughTheOtherJournalsAreLost) {
   collect();
   accuse(accident.cast.id_of(5), entries[20].stamps[0].answer.interval.value());
   EXPECT_FALSE(is_in_doubt()) << "a sound stamp is in doubt";
+}
+
+// A gateway gets only parts of a journal, so the hole does not show that a flag was in it.
+TEST_F(Tampering, DISABLED_AFlagThatAGatewayLostCastsItsDoubtForAsLongAsItStood) {
+  const MeshTime then = entries[20].stamps[0].answer.interval.value().earliest;
+  const DeviceId accuser = accident.cast.id_of(5);
+  const auto log_flag = [&](Seq seq, DeviceId accused, Nanos since) {
+    const MeshTime when = then - 600 * kSecond + since;
+    Entry entry{.log = {accuser, 1, Stream::journal}, .seq = seq, .terms = entries[0].terms};
+    entry.notes.push_back(
+        {NoteKind::accusation, encode_accusation({{.accused = accused, .at = {since}}, {{when, when}}})});
+    entry.signature = ed25519().sign(accident.key(accuser), signed_bytes(accuser, encode_payload(entry)));
+    put(entry);
+  };
+  const auto fill = [&] {
+    plant();
+    archive->add_sources({line_of_gateway(0)});
+    log_flag(2, accident.cast.id_of(6), 600 * kSecond);
+  };
+  fill();
+  log_flag(0, log.device, 0);
+  ASSERT_TRUE(is_in_doubt());
+  const auto is_doubted_after_a_loss_at = [&](MeshTime mended) {
+    fill();
+    archive->add_sources(Arrears::lines_of_loss({}, {{0, mended}}, archive::any_journal()));
+    return LostFlags(Judge(*archive, 2)).may_bear_on(entries[20]);
+  };
+  ASSERT_TRUE(is_doubted_after_a_loss_at(then - 100 * kSecond));
+  EXPECT_TRUE(is_doubted_after_a_loss_at(then - 300 * kSecond)) << "the lost flag casts no doubt";
 }
 
 TEST_F(Tampering, TwoKeysFromFarAwayDoNotRefuteAStampInAnArchive) {

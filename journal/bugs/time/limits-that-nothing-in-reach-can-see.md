@@ -12,6 +12,6 @@ Found by testers and readers of the manual, whose notes had no tests (models).
 | T966, three changes of rate that cancel | no change, at both readings | Never use the kernel's declared rate, which makes bounds several times wider |
 | S967, a liar in a pair | a fault of the device's own counter | Ignore a lone witness, and so sign wrong times |
 
-**Fix.** T966's rule was built and [measured](../../hosts/timestamp-conversion.md): 226 µs at 14 hops, against 28. It is `experiments/declared-rate/allow-for-any-rate.patch`. The others were not built. All are open.
+**Fix.** T966's rule was built and [measured](../../hosts/timestamp-conversion.md): 226 µs at 14 hops, against 28. It is `experiments/declared-rate/allow-for-any-rate.patch`. V965's was built too, as `experiments/doubts/one-word-casts-no-doubt.patch`. Its test passes, and `Tampering.ALoneAccuserCastsDoubtIfNobodyElseWasWatching` fails, on the same archive. So no reader can mend it. Sending the journals around an accused device sooner would shorten the doubt, and was not built. Nor was S967's rule. All are open.
 
 **Test.** Each bug's marker names it.

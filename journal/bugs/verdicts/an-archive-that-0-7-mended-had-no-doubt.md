@@ -8,6 +8,8 @@ Found by a tester (a model), on real daemons.
 
 **Fix.** Such a line owes every disk above it, and each gateway as far as the list says that it was read.
 
-**What is left.** The list of a gateway's own archive, or of a mirror, does not say how far it had got when 0.7 mended it. Those still go by their gaps.
+**Since then (V3608).** The list of a gateway's own archive, or of a mirror, does not say how far it had got, so those owed nothing. A tester showed a false order in a mirror. They now owe each gateway that was feeding them up to the date of the mending, or their newest note if that is earlier. That date is the host's, so it is only as good as the mine's clock is near it.
 
-**Tests.** `inquiry/archive_that_0_7_mended_has_no_doubt.py`.
+**Cost.** A seal that 0.7 made after the mending does not have this doubt. The archive still bears it out, but a new bundle is cut under another root, and says why.
+
+**Tests.** `inquiry/archive_that_0_7_mended_has_no_doubt.py`, `inquiry/gateways_archive_that_0_7_mended_has_no_doubt.py` and `inquiry/mirror_that_0_7_mended_has_no_doubt.py`.

@@ -8,6 +8,6 @@ The fixer of [a bundle's doubt](a-bundle-dropped-the-doubt-of-damage.md) named i
 
 **Fix.** That finding lies beside the root, in both verifiers. It changes orders, and a bundle's maker needs no key, so it counts only if the root itself has the loss and the damage. The excerpt shows those sealed findings for that purpose. To excuse the seal would have dropped the doubt again.
 
-**What is left.** A maker can leave the finding out, which gives what 0.7's own bundle gives.
+**What is left (V3153).** A maker can leave the finding out, which gives what 0.7's own bundle gives. `inquiry/bundle_of_0_7_lacks_the_doubt_of_damage.py` shows that bundle. Its timeline is among what a verifier checks, and no key covers the finding, so a rule that refuses the one refuses every such bundle of 0.7.
 
 **Test.** `inquiry/old_seal_of_a_damaged_archive_is_passed_over.py`.
