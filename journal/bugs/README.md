@@ -72,8 +72,10 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A consumer that polled with a cursor of 0.7 missed `cleared`](library/an-old-cursor-missed-cleared.md)
 - [A consumer was never told of what its mirror had missed](library/consumer-never-told-of-a-lack.md)
 - [A failed sync hid a batch's ids](library/a-failed-sync-hid-ids.md)
+- [A pick near a restart could not be stamped](library/pick-near-a-restart-could-not-be-stamped.md)
 - [A restarted MQTT bridge read all plain stamps again](library/the-bridge-read-plain-stamps-again.md)
 - [A revocation stopped the MQTT bridge's readings](library/verdicts-stopped-the-bridges-readings.md)
+- [A sample clock dated a block across a suspend](library/sample-clock-dated-a-block-across-a-suspend.md)
 - [A sample clock forgot that samples were lost](library/sample-clock-forgot-a-contradiction.md)
 - [A sample clock missed a loss or a reset while its device had no time](library/sample-clock-missed-a-reset-with-no-time.md)
 - [A sample clock trusted ties that it had not compared](library/sample-clock-trusted-ties-that-it-had-not-compared.md)
@@ -398,7 +400,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Items had no arrival, or two](records/items-with-no-arrival.md)
 - [L1900: A retry's log came back behind every backlog](records/l1900-retry-waits-behind-a-backlog.md)
 - [L2300: A vehicle with a new disk stamped retries twice, beside their holders](records/l2300-a-vehicles-retry-beside-its-holders.md)
-- [L3400: some retries are stamped again beside their holders](records/l3400-some-retries-are-stamped-again.md)
+- [L3400: some retries were stamped again beside their holders](records/l3400-some-retries-are-stamped-again.md)
 - [Many `get`s at once said one copy](records/gets-at-once-say-one-copy.md)
 - [Many gets at once stalled a daemon](records/parallel-gets-stalled-a-daemon.md)
 - [Mending deleted the sound file that had the lost rows](records/mending-deleted-the-sound-file.md)
@@ -543,7 +545,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Retired devices counted towards a fall's length](records/retired-devices-count-for-distance.md)
 - [Retiring a buried device stranded its stamps](records/retired-issuers-stamps-stay-exposed.md)
 - [Rot in a backup or on a shelf went unseen, or cost the whole file](records/rot-in-a-backup-or-on-a-shelf.md)
-- [S3204: a deaf neighbour stops a vehicle's stamps](records/s3204-a-deaf-neighbour-stops-a-vehicle.md)
+- [S3204: a deaf neighbour stopped a vehicle's stamps](records/s3204-a-deaf-neighbour-stops-a-vehicle.md)
 - [Signing the survey made a near copy clear](records/survey-makes-a-near-copy-clear.md)
 - [Stamps that both archives had were reported as exposed for minutes](records/second-archive-is-asked-late.md)
 - [Stamps that only holders had stayed out of the archive](records/holders-never-refill-the-archive.md)
@@ -574,9 +576,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 ## Wide or missing time
 
 - [A backlog starves the time](service/backlog-starves-the-time.md)
+- [A gateway that is restarted at once serves no mirror for five seconds](service/restarted-gateway-finds-its-port-taken.md)
 - [A room on a thin tunnel splits the mine](service/room-on-a-thin-tunnel-splits-the-mine.md)
 - [A silent issuer's many starts cost their square](service/many-starts-cost-their-square.md)
 - [A small mine had no time for three minutes after a new era](service/new-era-gives-no-time.md)
+- [A stalled archive was timed from before the gateway could see it](service/stall-was-timed-before-it-began.md)
 - [A thin datum doubles every vote](service/thin-datum-doubles-every-vote.md)
 - [Alarms waited for others' reading](service/alarms-waited-at-the-archive.md)
 - [No stamp was ever called clear (O983, open)](service/never-called-clear.md)
@@ -684,6 +688,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [A sound device blamed its own clock (T984)](time/sound-device-blames-its-clock.md)
 - [A source counts twice until all its names are known](time/names-of-a-feed.md)
 - [A trim of the chips after a restart is not saved](time/chip-trimmed-after-a-restart.md)
+- [A young measure of the chip's rate leaves a margin after a long blackout](time/young-measure-of-a-chip-leaves-a-margin.md)
 - [An empty disk goes back within an era](time/empty-disk-goes-back-within-an-era.md)
 - [An old era lingers beside anchored neighbours](time/old-era-lingers-beside-an-anchor.md)
 - [An unrated chip shows no pause between two starts](time/unrated-chip-misses-a-pause-between-starts.md)
