@@ -283,6 +283,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [O1400: A vehicle never called a far copy clear](operating/o1400-a-vehicle-never-said-clear.md)
 - [O2811: A damaged segment needs room in the temporary folder](operating/o2811-a-damaged-segment-needs-room.md)
 - [O2850 to O2852: Reports that ask nobody](operating/reports-that-ask-nobody.md)
+- [O3600: A gateway never mended a segment that it met at its start](operating/a-gateway-never-mended-at-its-start.md)
 - [One damaged file kept later ones from being attached](operating/damaged-file-stopped-attaching.md)
 - [One gateway had a sound device flagged in others' names](operating/hearsay-replaced-own-reports.md)
 - [One gateway hid every newcomer](operating/one-gateway-hid-newcomers.md)
@@ -558,6 +559,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [Two far holders made a pair, though they never held the stamp together](records/two-far-holders-that-never-held-it-together.md)
 - [Two full gateways held an alarm up](records/full-gateways-hold-up-an-alarm.md)
 - [Two heals echoed, and exposed a calm mine twice a minute](records/two-heals-echo.md)
+- [U3: Records that a judge called lost under 0.5](records/records-that-a-judge-of-0-5-called-lost.md)
 - [U26: Invariants that neighbours could break](records/u26-invariants-that-neighbours-decide.md)
 - [V394: A retry was stamped again while its log was coming back](records/v394-retry-outruns-its-log.md)
 - [V396: A stamp between two power cuts could not be traced](records/v396-stamp-between-two-power-cuts.md)
@@ -963,6 +965,11 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 - [V3105: A merge hid a buried gateway whose key had been rotated](verdicts/a-merge-dropped-a-middle-key.md)
 - [V3106: An archive that 0.7 mended had no doubt](verdicts/an-archive-that-0-7-mended-had-no-doubt.md)
 - [V3107: A merge gave sound stamps a caution on their dates](verdicts/a-merge-dated-a-new-device-late.md)
+- [V3601: A retired accusation stood for its lost repeat](verdicts/a-lost-repeat-passed-for-retired.md)
+- [V3602 and V3150: Wiped disks and old images ended the doubt of damage](verdicts/wiped-disks-ended-a-doubt.md)
+- [V3603 and V3604: A merge forgot former gateways, and when their service ended](verdicts/a-merge-forgot-former-gateways.md)
+- [V3605: A disk's further files were owed for ever](verdicts/a-disks-further-files-were-owed.md)
+- [V3606 and V3607: A mirror knew nothing of its gateway's past](verdicts/a-mirror-knew-nothing-of-its-gateways-past.md)
 - [`--around` a retry missed its event](verdicts/around-a-retry-misses-the-event.md)
 - [`--around` missed what followed a new era](verdicts/around-a-stamp-misses-the-next-era.md)
 - [`--within-m` and `--place` dropped sensors that were there](verdicts/nearby-sensor-is-left-out.md)
