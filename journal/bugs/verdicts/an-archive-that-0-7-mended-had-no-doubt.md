@@ -8,7 +8,7 @@ Found by a tester (a model), on real daemons.
 
 **Fix.** Such a line owes every disk above it, and each gateway as far as the list says that it was read.
 
-**Since then (V3608).** The list of a gateway's own archive, or of a mirror, does not say how far it had got, so those owed nothing. A tester showed a false order in a mirror. They now owe each gateway that was feeding them up to the date of the mending, or their newest note if that is earlier. That date is the host's, so it is only as good as the mine's clock is near it.
+**Since then (V3608).** The list of a gateway's own archive, or of a mirror, does not say how far it had got, so those owed nothing. A tester showed a false order in a mirror. They now owe each gateway that was feeding them up to the date of the mending, or their newest note if that is earlier. That date is the host's, so it is only as good as the mine's clock is near it. At first a restored archive's doubt came back once its gateway had written a newer note, so a restore now pays up to that date.
 
 **Cost.** A seal that 0.7 made after the mending does not have this doubt. The archive still bears it out, but a new bundle is cut under another root, and says why.
 

@@ -125,6 +125,7 @@ void Arrears::take(const Provenance& line) {
   } else if (words[0] == kOwed) {
     Gateway& gateway = gateways_[line.name];
     gateway.whole = {};
+    gateway.is_guessed = gateway.is_guessed && time_in(line) <= gateway.owed;
     gateway.owed = std::max(gateway.owed, time_in(line));
   } else if (line.kind == kBack) {
     if (const auto disk = disks_.find(line.name); disk != disks_.end())
@@ -241,6 +242,13 @@ std::vector<Provenance> Arrears::lines_of_joining(const std::vector<Provenance>&
     for (const Arrears& part : parts) {
       if (part.gateways_.contains(name)) whole = std::max(whole, part.gateways_.at(name).whole);
     }
+    // Notes that show a guess to go too far are gone once the gateway runs on.
+    const auto shows_it_paid = [&, &name = name](const Arrears& part) {
+      const auto its = part.gateways_.find(name);
+      return its != part.gateways_.end() && its->second.is_guessed && its->second.owed <= whole;
+    };
+    if (whole > MeshTime{} && gateway.is_guessed && std::ranges::any_of(parts, shows_it_paid))
+      whole = std::max(whole, gateway.owed);
     if (std::min(whole, gateway.owed) == std::min(gateway.whole, gateway.owed)) continue;
     // A gateway's own archive says how far it has got, whatever it lost on the way.
     if (whole < gateway.whole) lines.push_back(line_with(kOwed, gateway.owed, name));

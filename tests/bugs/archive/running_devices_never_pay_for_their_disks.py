@@ -1,4 +1,4 @@
-"""The disks of a stopped mine are collected, but for one that was destroyed. The archive loses that file, and is mended.
+"""The disks of a stopped mine are collected, but for a destroyed one. The archive loses that file, and is mended.
 The same devices are then collected again while they run, which brings everything back.
 
 Right (docs/formats-archive.md, An archive): each disk is owed until it is read again, so the timeline is as it was.

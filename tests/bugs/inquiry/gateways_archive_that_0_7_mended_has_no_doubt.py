@@ -68,3 +68,4 @@ def case(folder: Path) -> None:
         return timeline(mirror)[0][-1]["in_doubt"] == "0"
 
     eventually(180, is_read_again, "the mirror keeps its doubt")
+    expect(False, own, "restored, and running again")

@@ -31,7 +31,7 @@ def case(folder: Path) -> None:
     assert flagged.row_with_the_sensor(archive)["in_doubt"] == "1"
     lost_s = time.time()
     mine.start(DEVICE)
-    until(lambda: time.sleep(2) or mirror_once(mine, archive) and noted_s(archive) > lost_s, "the mirror's next reading")
+    until(lambda: time.sleep(2) or mirror_once(mine, archive) and noted_s(archive) > lost_s, "the next reading")
     mine.stop()
     is_in_doubt, said = flagged.dig_out(archive)
     require(is_in_doubt, f"the gateway's new archive ends the doubt. {said}")

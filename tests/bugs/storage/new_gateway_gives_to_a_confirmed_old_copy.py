@@ -1,6 +1,6 @@
 """A relieving mirror's archive is on the root disk, where it had to be confirmed. It is copied to a new disk, which is
 mounted over it, listed in /etc/fstab and confirmed. Later the gateway's archive is lost, and begun again. One day the
-mirror's disk is not mounted, so the mirror finds the old copy. That happens after one confirmation, and again after two.
+mirror's disk is not mounted, so the mirror finds the old copy. That happens after each of two confirmations.
 
 Right (docs/archive.md, Retention): "an earlier copy of one that has moved" is refused.
 With CONTROL=1 the gateway keeps its archive.
