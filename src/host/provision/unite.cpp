@@ -61,6 +61,29 @@ RosterPtr with_moves(const Signer& signer, RosterPtr roster, DeviceId device,
   return roster;
 }
 
+/// When each device last had the role of gateway taken from it.
+std::map<DeviceId, TrueTime> ends_of_gateways(const Roster& roster) {
+  using namespace roster_format;
+  std::map<DeviceId, TrueTime> ends;
+  for (std::uint32_t version = kFirstVersion + 1; version <= roster.version(); ++version) {
+    Reader section(roster.section(version));
+    const Update update = read_update(section).or_throw<BadInput>();
+    if (update.change != Change::gateway && update.change != Change::role) continue;
+    const RosterPtr before = roster.at_version(version - 1);
+    const RosterPtr after = roster.at_version(version);
+    for (const DeviceId device : all_devices(*before)) {
+      if (before->entry(device).value().gateway && !after->entry(device).value().gateway)
+        ends[device] = update.effective;
+    }
+  }
+  return ends;
+}
+
+/// If it were signed again. Not if the device ends revoked, which covers all its keys.
+bool would_lose_its_revocation(const KeyTerm& term, const std::vector<KeyTerm>& all) {
+  return term.revoked && !all.back().revoked;
+}
+
 class Union {
  public:
   Union(const Signer& signer, const RosterPtr& ours, const Roster& theirs)
@@ -75,6 +98,7 @@ class Union {
     enrol();
     take_details();
     take_links();
+    take_new_units();
     while (take_ended_keys()) {
     }
     // A device has at most two live keys.
@@ -173,7 +197,25 @@ class Union {
         united_.roster =
             with_moves(signer_, united_.roster, here, moves_only_of(theirs_, there, *ours_before_));
     }
+    take_former_gateways(wanted);
     united_.roster = with_details(now_, ours(), wanted);
+  }
+
+  /// Readers go by this line of versions for whose archives they await, and up to when.
+  void take_former_gateways(const std::map<DeviceId, Details>& wanted) {
+    const std::map<DeviceId, TrueTime> said = ends_of_gateways(theirs_);
+    const std::map<DeviceId, TrueTime> held = ends_of_gateways(ours());
+    for (const auto& [there, here, before] : numbers_) {
+      if (!said.contains(there)) continue;
+      const RosterEntry entry = details_of(ours(), here).entry;
+      const bool is_known = held.contains(here) && held.at(here) >= said.at(there);
+      if (is_known || entry.vehicle || entry.revoked ||
+          (wanted.contains(here) ? wanted.at(here).entry : entry).gateway)
+        continue;
+      const RosterAuthority then = signer_(said.at(there));
+      if (!entry.gateway) united_.roster = then.set_gateways(ours(), {&here, 1}, true);
+      united_.roster = then.set_gateways(ours(), {&here, 1}, false);
+    }
   }
 
   [[nodiscard]] bool was_moved(const Roster& branch, DeviceId device, const Details& base) const {
@@ -208,6 +250,33 @@ class Union {
     if (!lists.empty()) united_.taken.push_back(fmt::format("surveys the links of {} devices", lists.size()));
   }
 
+  /// Where this branch has only rotated the key of a unit that theirs has replaced, that key ends with its
+  /// unit.
+  void take_new_units() {
+    const auto has_had = [&](const Roster& roster, DeviceId device, const KeyTerm& term) {
+      return device < roster.size() && std::ranges::count(roster.keys(device), term.key, &KeyTerm::key) > 0;
+    };
+    for (const auto& [there, here, before] : numbers_) {
+      const std::vector<KeyTerm> said = own_keys(theirs_, there);
+      const std::vector<KeyTerm> held = own_keys(ours(), here);
+      const auto first_new_unit = [&, &before = before](const std::vector<KeyTerm>& keys) {
+        const auto old = std::ranges::adjacent_find(keys, [&](const KeyTerm& last, const KeyTerm& next) {
+          return next.began && next.began == last.ended && !has_had(*base_, before, next);
+        });
+        return old == keys.end() ? nullptr : &old[1];
+      };
+      const KeyTerm* unit = first_new_unit(said);
+      if (unit == nullptr || held.back().ended || has_had(theirs_, there, held.back()) ||
+          first_new_unit(held) != nullptr || has_had(ours(), here, *unit) || ours().holder(unit->key) ||
+          would_lose_its_revocation(*unit, said))
+        continue;
+      if (live_keys(ours(), here).size() > 1) united_.roster = now_.retire(ours(), {&here, 1});
+      const RosterAuthority then = signer_(unit->began);
+      united_.roster = then.retire(*then.rotate(ours(), {{{here, unit->key}}}), {&here, 1});
+      note("replaces the unit of", {&here, 1});
+    }
+  }
+
   /// Takes one step towards each key that both began and ended on their branch. False if none is left.
   bool take_ended_keys() {
     std::map<std::optional<TrueTime>, std::vector<NewKey>> keys;
@@ -216,7 +285,7 @@ class Union {
       const std::vector<KeyTerm> said = own_keys(theirs_, there);
       const std::vector<PublicKey> live = live_keys(ours(), here);
       const auto oldest = live.empty() ? said.end() : std::ranges::find(said, live[0], &KeyTerm::key);
-      if (said.end() - oldest < 2 || !oldest->ended || oldest->revoked) continue;
+      if (said.end() - oldest < 2 || !oldest->ended || would_lose_its_revocation(*oldest, said)) continue;
       const KeyTerm& next = oldest[1];
       if (!next.ended) continue;
       if (live.back() == next.key)
@@ -255,7 +324,7 @@ class Union {
 
   void end_keys() {
     std::map<TrueTime, std::vector<DeviceId>> revoked;
-    std::vector<DeviceId> withdrawn;
+    std::map<TrueTime, std::vector<DeviceId>> withdrawn;
     std::map<std::optional<TrueTime>, std::vector<DeviceId>> old_keys;
     std::vector<DeviceId> retired;
     for (const auto& [there, here, before] : numbers_) {
@@ -265,16 +334,18 @@ class Union {
       if (const KeyTerm& newest = said.front(); newest.ended && newest.revoked) {
         if (!ours().keys(here).front().revoked) revoked[*newest.ended].push_back(here);
       } else if (newest.ended) {
-        if (!live.empty()) withdrawn.push_back(here);
+        if (!live.empty()) withdrawn[*newest.ended].push_back(here);
       } else if (live.size() > 1 && std::ranges::any_of(said, ends_the_older)) {
         old_keys[std::ranges::find_if(said, ends_the_older)->ended].push_back(here);
         retired.push_back(here);
       }
     }
     for (const auto& [since, devices] : old_keys) united_.roster = signer_(since).retire(ours(), devices);
-    united_.roster = now_.withdraw(ours(), withdrawn);
     note("ends the old key of", retired);
-    note("retires", withdrawn);
+    for (const auto& [since, devices] : withdrawn) {
+      united_.roster = signer_(since).withdraw(ours(), devices);
+      note("retires", devices);
+    }
     for (const auto& [since, devices] : revoked) {
       united_.roster = signer_(since).revoke(ours(), devices);
       note("revokes", devices);
