@@ -222,6 +222,7 @@ stands unless its entry has a paragraph that begins with `**Status:**`. Add one 
 | [Expected failures that do not rest on a lucky seed](lab/no-lucky-seeds.md) | An expected failure scripts its trigger, or runs seeds until it shows. | Stands. |
 | [Faults of whole hosts](lab/faults-of-hosts.md) | Hosts step their clocks forward to each other, and log a pause or partition only on evidence that it was no overload. | Stands. |
 | [Figures moved from the manual](lab/moved-from-the-manual.md) | These are the full tables of 0.5 to 0.7, and of single runs, which the manual now only sums up. | A measurement of its day. |
+| [Figures of 0.8](lab/figures-of-0.8.md) | The last checks of the release, with what each missed. [The whole rockburst](lab/where-the-time-goes.md#the-release) is apart. | Stands. |
 | [Figures of earlier versions](lab/figures-of-earlier-versions.md) | These are the figures of 0.1 to 0.4, kept to compare against. | A measurement of its day. |
 | [Frames between hosts](lab/ferry.md) | Hosts send frames in batches and wait less for each other, which took twelve machines from 0.2 of real time to between 0.57 and 0.85. | Stands. |
 | [Gateways that share an archive](lab/gateways-that-share-an-archive.md) | Emulated gateways cost more than real ones, as they share one archive. Waiting for its lock fed on itself, and now takes a twentieth of the wakes. | Stands. |

@@ -7,6 +7,7 @@ Each entry has one bug's cause, and its cure or the attempts that failed.
 
 - [A damaged `key.next` stops a device](crashes/bad-next-key-stops-the-device.md)
 - [A stranger fills a newcomer's memory](crashes/stranger-fills-a-newcomers-memory.md)
+- [An heir's queue was scanned several times at every event](crashes/heirs-queue-is-scanned-at-every-event.md)
 - [C1: One frame kills any daemon](crashes/c1-unknown-kind.md)
 - [C2: An unfinished message shuts all others out](crashes/c2-unfinished-message.md)
 - [C3: A wormhole eats the votes](crashes/c3-wormhole-eats-the-votes.md)

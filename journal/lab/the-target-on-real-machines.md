@@ -151,3 +151,5 @@ The witness failed the run on service: 3,859 requests got no reply, nearly all w
 
 Does the cure for [the stall at crowded forks](../bugs/service/s3300-the-time-stalls-at-a-crowded-fork.md), which was found on small mines, end the loss of time in calm at full size? And what are the release's figures on a new seed?
 Each run takes about seven processor hours, which the machine that runs the tests cannot spare. So one more of 32 cores simulates seed 30901 again, and the new seed 40901.
+
+**It only eased it.** [That seed still stalls](../bugs/service/s3300-the-time-stalls-at-a-crowded-fork.md#at-full-size), for less long, and the new one does not. Both ran at `4fa5c197`, side by side in 27 minutes. [Where the time goes](where-the-time-goes.md#the-release) has the table.

@@ -88,7 +88,7 @@ The median device computes for 2.9% of its time, sends for 2.6% and listens for 
 
 ## A new seed, with no excuse
 
-Seed 30901 ran at `1d4d1ea7`, which has all of that work, and the checker excused no load. It took 52 minutes on 8 cores. No interval was wrong, no record lost and no exposure unsaid. [The manual](../../docs/performance.md#the-worst-ten-minutes) has its figures and its plot. In calm, fixed devices waited 0.76 s at p99, and vehicles 4.4.
+Seed 30901 ran at `1d4d1ea7`, which has all of that work, and the checker excused no load. It took 52 minutes on 8 cores. No interval was wrong, no record lost and no exposure unsaid. It had 15,946 late stamps. Of all stamps, 95.6% were clear in 60 s and 99.6% issued. In calm, fixed devices waited 0.76 s at p99, and vehicles 4.4.
 
 | seconds until tight for 30 s: half, 90%, the last | open side | sealed side | vehicles |
 | --- | --- | --- | --- |
@@ -106,6 +106,25 @@ Seed 30901 ran at `1d4d1ea7`, which has all of that work, and the checker excuse
 The median device computes for 2.8% of its time, sends for 2.5% and listens for 19%, so it still mostly waits.
 
 **This seed showed what the first had not.** Widths began to grow at 727 s, in calm. At 741 s the mine parted into two halves, and one lost its lease. It broke into 69 groups, and was whole again at 790 s: 586 devices broke promise 7. From 650 s the stamps that had been exposed for over a minute also grew steadily, to 2,000 at the end, and 453 were stuck. So the crowded trunk does not carry even the calm load.
+
+## The release
+
+Seed 40901 is new, and ran at `4fa5c197`, with fixed devices first in a sequel. No interval was wrong, no record lost and no exposure unsaid. [The manual](../../docs/performance.md#the-worst-ten-minutes) has its figures and its plot. The half-width's physical limit is 76 µs at p99, so the calm 177 is 2.3 times that.
+
+| seconds until tight for 30 s: half, 90%, the last | open side | sealed side | vehicles |
+| --- | --- | --- | --- |
+| cold start | 57, 63, 122 | 57, 76, 87 | 63, 82, 135 |
+| after the falls, in its group | 25, 45, never | 19, 25, 48 | 32, 59, never |
+| after the heal, mine-wide | 0, 0, 221 | 29, 41, 151 | 0, 41, 218 |
+
+| single stamps: typical, and slowest 1%, s | wait | until clear |
+| --- | --- | --- |
+| in calm | 0.19, 2.0 | 5.7, 19 |
+| in the accident | 0.75, 11 | 11, 113 |
+| vehicles' in the accident | 2.4, 17 | 26, 118 |
+| from two minutes after the heal | 0.22, 4.5 | 6.4, never |
+
+The median device computes for 2.8% of its time, sends for 2.4% and listens for 17%. The last stamps are still vehicles': two minutes after the heal, 83% of theirs were clear in time, and 99% of the rest. On seed 30901, late stamps fell from 15,946 to 12,475, and stuck ones from 453 to 98.
 
 ## The simulator's own time
 

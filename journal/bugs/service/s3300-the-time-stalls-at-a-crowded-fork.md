@@ -1,6 +1,6 @@
 # S3300: The time stalls at a crowded fork
 
-Fixed. Seen in `rockburst.toml` on seed 30901, and traced by a developer (a model) on small simulated mines.
+Fixed on small mines, and only eased [at full size](#at-full-size). Seen in `rockburst.toml` on seed 30901, and traced by a developer (a model) on small simulated mines.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A probe noted at each fixed device's turn how old its news of the datum was, and
 | with 220, live feeds and 10% loss | 1 to 10 | 4.0 to **14.8**, which is seed 3; the median is 5.7 |
 | the last, where nobody stamps | 1 to 3 | 3.4, 4.0, 3.4 |
 
-So it takes a junction, and records make it much worse. Each trunk of the large mine ends in such a fork. That this is where that mine stalled is an inference: its tables do not show the place, and it was not run again.
+So it takes a junction, and records make it much worse. Each trunk of the large mine ends in such a fork. That this is where that mine stalled is an inference: its tables do not show the place.
 
 ## Cause
 
@@ -62,6 +62,10 @@ On seeds 11 to 13, which were not tuned on, no interval was wrong. Bold is worse
 | the straight trunk, 230, seed 11 alone | 186 | **192** | 172 | 168 | 99.3 | 99.6 |
 
 **What it leaves.** It is no cure for late stamps: the crowded road still cannot carry them. Under 11% of the case's vehicles' answers are tight. With liars, seed 12 still had two groups at once, for three. With the three changes, a device that moved out of a shared slot was not heard for 8 s, probably because its notice clashed too. The kept form does nothing about that, nor about slow introductions.
+
+## At full size
+
+Seed 30901 ran again with the fix. **It still stalls**, at about the same time, when the vehicles have gathered again: the widest 1% passed 300 µs at 716 s, and 1.3 ms at 741. From 745 to 770 s they were at times 24 ms wide. No device broke promise 7, where 586 had. Seed 40901 had no stall. So the sequel was one cause, and another is left, which was not traced. It has no small case, and is listed as untested.
 
 ## Test
 
